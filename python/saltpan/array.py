@@ -24,7 +24,7 @@ from saltpan._points import Box, Points, VectorIndexer
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Edit
-from saltpan.errors import Error, NoSpace, RangeLost, Refused, Unavailable
+from saltpan.errors import Error, NoSpace, NotFound, RangeLost, Refused, Unavailable
 from saltpan.transaction import Intent, Range, Transaction
 
 # "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
@@ -196,6 +196,10 @@ class Array(Node[_native.ArrayInfo]):
 
         Returns:
             A version that has the change: the next call's `since`.
+
+        Raises:
+            NotFound: With the reason "forgotten", if so much has been written after `since` that
+                the pool cannot tell this range's writes from its neighbours'.
         """
         self._check_live()
         axes = _indexing.parse(index, self.ndim).axes
@@ -394,13 +398,16 @@ class Array(Node[_native.ArrayInfo]):
         return super()._edit_attrs(checked)
 
     def _has_changed(self, index: Any, since: int) -> bool:
-        """Whether a range has been written, or the length changed, after a version."""
+        """Whether a range may have been written, or the length changed, after a version."""
         try:
             self.wait_for_change(index, since=since, timeout=0)
         except Unavailable as error:
             if error.reason != "no_change":
                 raise
             return False
+        except NotFound as error:
+            if error.reason != "forgotten":
+                raise
         return True
 
     def _is_written(self, index: Any) -> bool:

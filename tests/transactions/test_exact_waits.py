@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import saltpan
+from standins import wait_until
 
 
 def change_of(array: saltpan.Array, index: object, since: int, timeout: float = 0) -> int | None:
@@ -45,7 +46,12 @@ def test_a_batchs_tile_of_fill_values_changes_only_its_own_range(pool):
     assert change_of(array, np.s_[:, 511:], since)
 
 
-@pytest.mark.open_bug("CHK4")
+def write_a_thousand_pieces(pool: saltpan.Pool, array: saltpan.Array, column: int = 0) -> None:
+    with pool.transaction(*(array.write((row, column)) for row in range(1000))).copying() as txn:
+        for row in range(1000):
+            txn.write_from(np.ones(1), range=row)
+
+
 @pytest.mark.parametrize("later_writes", [9, 1], ids=["long ago", "control"])
 def test_a_neighbouring_tile_is_no_change_however_much_was_written_since(pool, later_writes):
     array, other = pool.create("a", (512, 1024), "f8"), pool.create("other", (1000, 4096), "f8")
@@ -53,7 +59,34 @@ def test_a_neighbouring_tile_is_no_change_however_much_was_written_since(pool, l
     with array.write(np.s_[:, :512]) as west:
         west[:] = 0
     for _ in range(later_writes):
-        with pool.transaction(*(other.write((row, 0)) for row in range(1000))).copying() as txn:
-            for row in range(1000):
-                txn.write_from(np.ones(1), range=row)
+        write_a_thousand_pieces(pool, other)
     assert change_of(array, np.s_[:, 512:], since) is None
+    assert change_of(array, np.s_[:, 511:], since)
+
+
+def test_a_neighbouring_tile_is_no_change_after_a_restart(start_pool):
+    stand_ins = start_pool(1)
+    pool = stand_ins.connect()
+    array = pool.create("a", (512, 1024), "f8")
+    since = pool.snapshot("a").version
+    with array.write(np.s_[:, :512]) as west:
+        west[:] = 0
+    del west
+    stand_ins.command("down")
+    stand_ins.up()
+    array = stand_ins.connect().open("a")
+    assert change_of(array, np.s_[:, 512:], since) is None
+    assert change_of(array, np.s_[:, 511:], since)
+
+
+def test_a_wait_that_cannot_be_told_from_its_neighbours_writes_raises(pool):
+    array = pool.create("a", (1000, 8), "f8")
+    array[:] = 2
+    since = pool.snapshot("a").version
+    for column in range(1, 8):
+        write_a_thousand_pieces(pool, array, column)
+    with pytest.raises(saltpan.NotFound, match="read the range") as raised:
+        wait_until(lambda: change_of(array, (500, 0), since), "compaction")
+    assert raised.value.reason == "forgotten"
+    assert change_of(array, ..., since)
+    assert change_of(array, (500, 0), pool.snapshot("a").version) is None

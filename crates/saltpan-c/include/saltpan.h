@@ -182,7 +182,7 @@ saltpan_range saltpan_append(const saltpan_array *array, int64_t rows);
 
 /* Waits, without polling, for a commit later than version `since` to touch the range, and gives a
  * version that has it. After `timeout_s` it fails with SALTPAN_UNAVAILABLE; a negative one waits
- * for ever. */
+ * for ever. It fails with SALTPAN_NOT_FOUND if `since` is so old that the pool cannot tell. */
 saltpan_status saltpan_wait_for_change(saltpan_pool *pool, const saltpan_range *range,
                                        uint64_t since, double timeout_s, uint64_t *version);
 

@@ -16,7 +16,6 @@ use crate::commands::outliner::Outliner;
 use crate::locks::{Locks, Ticket};
 use crate::nodes::Nodes;
 use crate::outcomes::{Attempt, Outcomes};
-use crate::recent_writes::RecentWrites;
 use crate::rules::losses::Losses;
 use crate::rules::names::Names;
 use crate::rules::protection::Protection;
@@ -49,8 +48,6 @@ pub struct Directory {
     /// By which the next entry is decided.
     #[serde(skip)]
     pub(crate) rules: Rules,
-    #[serde(skip)]
-    pub(crate) recent_writes: RecentWrites,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -160,7 +157,6 @@ impl Directory {
             purged: self.purged.clone(),
             overdrawn: self.overdrawn.clone(),
             rules: self.rules,
-            recent_writes: RecentWrites::default(),
             shortages: Vec::new(),
             unmet: None,
         })

@@ -11,7 +11,7 @@ use saltpan_proto::directory::Rules;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use crate::Directory;
-use crate::arrays::Successions;
+use crate::arrays::{Successions, WriteHistory};
 
 /// The state that format 8 did not have. It is stored as MessagePack with named fields, and one that
 /// is missing gets its default. The fields that these are copies of are marked `#[serde(skip)]`.
@@ -20,22 +20,29 @@ use crate::arrays::Successions;
 struct Additions {
     rules: Rules,
     successions: Successions,
+    write_history: Option<WriteHistory>,
 }
 
 impl Default for Additions {
     fn default() -> Self {
-        Self { rules: Rules::Format8, successions: Successions::default() }
+        Self { rules: Rules::Format8, successions: Successions::default(), write_history: None }
     }
 }
 
 impl Additions {
     fn of(directory: &Directory) -> Self {
-        Self { rules: directory.rules, successions: directory.arrays.successions.clone() }
+        Self {
+            rules: directory.rules,
+            successions: directory.arrays.successions.clone(),
+            write_history: Some(directory.arrays.write_history.clone()),
+        }
     }
 
     /// Completes a directory that has only its first part.
     fn add_to(self, mut directory: Directory) -> Directory {
-        let Self { rules, successions } = self;
+        let Self { rules, successions, write_history } = self;
+        directory.arrays.write_history =
+            write_history.unwrap_or_else(|| WriteHistory::starting_after(directory.version));
         directory.arrays.successions = successions;
         directory.rules = rules;
         // A snapshot has the failure domains only in the membership.

@@ -23,7 +23,6 @@ mod locks;
 mod nodes;
 mod outcomes;
 mod queries;
-mod recent_writes;
 mod rules;
 mod scheduler;
 mod series;

@@ -100,6 +100,8 @@ pub enum Reason {
     Starting,
     /// Some of what was built under a hidden name is lost, so it must be built anew.
     StageLost,
+    /// The pool no longer knows whether a range has been written since so old a version.
+    Forgotten,
 }
 
 /// What has happened to something that a change relied on.
@@ -156,6 +158,7 @@ impl Reason {
             Self::TeamBroken => "team_broken",
             Self::NotRepeatable => "not_repeatable",
             Self::Starting => "starting",
+            Self::Forgotten => "forgotten",
         }
     }
 
@@ -199,9 +202,11 @@ impl Error {
         let Self::Because { reason, message, .. } = self else { return self };
         match reason {
             Reason::Conflict(_) | Reason::StageLost => Self::Refused(message),
-            Reason::StageGone | Reason::IsGroup | Reason::IsArray | Reason::NoBatch => {
-                Self::NotFound(message)
-            }
+            Reason::StageGone
+            | Reason::IsGroup
+            | Reason::IsArray
+            | Reason::NoBatch
+            | Reason::Forgotten => Self::NotFound(message),
             Reason::InDoubt
             | Reason::TornListing
             | Reason::NoChange

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use saltpan_proto::directory::ArrayWrite;
-use saltpan_proto::{Access, ArrayId, ArraySpec, Grid, Source, Tile, User, Version};
+use saltpan_proto::{Access, ArrayId, ArraySpec, Grid, Selection, Source, Tile, User, Version};
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
@@ -12,6 +12,7 @@ use super::map::VersionedMap;
 use super::metadata::Metadata;
 use super::mosaic::Mosaics;
 use super::tiles::TileSegment;
+use super::write_history::Stamp;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::series::SeriesTable;
@@ -143,6 +144,16 @@ impl Array {
     /// The lower one first.
     pub fn layers(&self) -> [&VersionedMap; 2] {
         [&self.map, &self.overlay]
+    }
+
+    /// See [`VersionedMap::stamps_after`].
+    pub fn stamps_after<'a>(
+        &'a self,
+        since: Version,
+        selection: &'a Selection,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = Stamp> {
+        self.layers().into_iter().flat_map(move |map| map.stamps_after(since, selection, budget))
     }
 
     /// Whether a map entry of one would mean the same in the other.
@@ -355,16 +366,16 @@ impl Array {
         }
     }
 
-    /// The version at which the batch began that is being published to it, if one is.
-    pub fn publishing_since(&self) -> Option<Version> {
-        self.hidden.back().filter(|_| self.is_being_published()).map(|it| it.start)
-    }
-
     /// A reader of `version` has seen every change to the map up to the version that is returned. It
     /// may be too early, but is never too late.
     pub fn last_shown_by(&self, version: Version) -> Version {
         let hiding = self.hidden.iter().find(|versions| versions.contains(&version));
         hiding.map_or(version, |versions| Version(versions.start.0 - 1))
+    }
+
+    /// Whether [`Self::last_shown_by`] may be too early for `version`, because its record was merged.
+    pub fn may_have_shown_more(&self, version: Version) -> bool {
+        self.hidden.len() >= MAX_HIDDEN && self.hidden[0].contains(&version)
     }
 
     /// Segments that died by this version are seen by nobody at `horizon` or later. The epoch of

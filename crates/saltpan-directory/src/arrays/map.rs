@@ -16,6 +16,7 @@ use super::mosaic::{Member, Mosaic, Mosaics};
 use super::retired::Retired;
 use super::segment::Segment;
 use super::tiles::{self, TileSegment};
+use super::write_history::{Notes, Stamp};
 use crate::budget::{PIECE_STEPS, RETIRE_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
 use crate::index::spans::length;
@@ -44,6 +45,9 @@ pub(crate) struct VersionedMap {
     /// The memory of the series that `live` names. One that several arrays share counts for one of them.
     series_bytes: u64,
     changes: ChangeLog,
+    /// Present only while its array is being updated.
+    #[serde(skip)]
+    pub(super) notes: Option<Box<Notes>>,
 }
 
 impl VersionedMap {
@@ -120,6 +124,7 @@ impl VersionedMap {
     /// the same version, and its series must exist. Tiles under it must have been [unmapped](Self::unmap).
     pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
         self.note_changed(edit.version, &piece.bytes);
+        self.note_put(self.live.grid().tile_of_run(piece), written, edit.version);
         self.retire_runs(edit, &piece.bytes);
         match piece.source {
             Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
@@ -163,7 +168,12 @@ impl VersionedMap {
         written: Version,
     ) {
         self.note_changed(edit.version, &tile.span);
-        if tile.source == Source::Hole && mosaic.is_none() {
+        // A mosaic's shape has no source of its own, but it is no hole.
+        let of_mosaic = mosaic.as_ref().map(|it| Source::Series { id: it.series[0], offset: 0 });
+        let source = of_mosaic.unwrap_or(tile.source);
+        self.note_put(Tile::of_shape(tile.shape(), source), written, edit.version);
+        if source == Source::Hole {
+            self.notes().overstated.add_holes(edit.version);
             return self.note_zeroed(tile.span.clone(), edit.version);
         }
         let grid = self.live.grid();
@@ -216,6 +226,27 @@ impl VersionedMap {
         self.retired.insert_tile(segment, edit, self.live.grid());
     }
 
+    fn notes(&mut self) -> &mut Notes {
+        self.notes.get_or_insert_default()
+    }
+
+    /// Bytes that were `written` before this `version` are only being moved.
+    fn note_put(&mut self, tile: Tile, written: Version, version: Version) {
+        let notes = self.notes();
+        if written == version {
+            notes.writes.push((version, tile));
+        } else if tile.source == Source::Hole {
+            notes.overstated.add_holes(version);
+            notes.emptied = notes.emptied.max(Some(written));
+        }
+    }
+
+    /// Notes that bytes whose writes had these first and last versions become one entry, and gives its version.
+    fn note_merged(&mut self, written: Range<Version>) -> Version {
+        self.notes().overstated.add_merged(written.clone());
+        written.end
+    }
+
     fn note_changed(&mut self, version: Version, bytes: &Range<u64>) {
         self.changes.note(version, bytes, self.live.entries());
     }
@@ -240,22 +271,24 @@ impl VersionedMap {
         let (grid, budget) = (self.live.grid(), StepBudget::unlimited());
         let under = self.live.tiles_under(tile, &budget);
         let old = under.iter().filter(|(whole, _)| whole.born <= read_at);
-        let written = old.clone().map(|(whole, _)| whole.written).max().unwrap_or_default();
+        let written = old.clone().map(|(whole, _)| whole.writes()).reduce(spanning);
         if old.map(|(_, part)| grid.len(part)).sum::<u64>() == grid.len(tile) {
+            let written = self.note_merged(written.unwrap_or_default());
             self.unmap(edit, tile, &budget);
             self.put_tile(edit, (tile, None), written);
         }
     }
 
-    /// When a run that has tiles in it was last written, if it is all mapped as it was at `read_at`.
-    fn written_if_unchanged(&self, bytes: &Range<u64>, read_at: Version) -> Option<Version> {
+    /// The first and last write of a run that has tiles in it, if it is all mapped as it was at `read_at`.
+    fn written_if_unchanged(&self, bytes: &Range<u64>, read_at: Version) -> Option<Range<Version>> {
         let tiles = self.live.tiles_within(bytes, &StepBudget::unlimited());
         tiles.first()?;
         let tiles =
-            tiles.iter().map(|(it, part)| (it.born, it.written, self.live.grid().len(part)));
-        let runs = self.live.within(bytes.clone()).map(|it| (it.born, it.written, it.len));
-        let old = tiles.chain(runs).filter(|&(born, ..)| born <= read_at);
-        let (written, len) = old.fold((Version(0), 0), |all, it| (all.0.max(it.1), all.1 + it.2));
+            tiles.iter().map(|(it, part)| (it.born, it.writes(), self.live.grid().len(part)));
+        let runs = self.live.within(bytes.clone());
+        let runs = runs.map(|it| (it.born, it.written..it.written, it.len));
+        let old = tiles.chain(runs).filter(|&(born, ..)| born <= read_at).map(|it| (it.1, it.2));
+        let (written, len) = old.reduce(|all, it| (spanning(all.0, it.0), all.1 + it.1))?;
         (len == length(bytes)).then_some(written)
     }
 
@@ -264,22 +297,24 @@ impl VersionedMap {
     pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) {
         if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
             self.unmap(edit, &self.live.grid().tile_of_run(piece), &StepBudget::unlimited());
+            let written = self.note_merged(written);
             self.put(edit, piece, written);
             self.live.compacted(piece.bytes.start);
             return;
         }
-        let mut runs: Vec<(Range<u64>, Version)> = Vec::new();
+        let mut runs: Vec<(Range<u64>, Range<Version>)> = Vec::new();
         for segment in self.live.within(piece.bytes.clone()) {
             match runs.last_mut() {
                 _ if segment.born > read_at => {}
                 Some((run, written)) if run.end == segment.start => {
                     run.end = segment.bytes().end;
-                    *written = segment.written.max(*written);
+                    *written = spanning(written.clone(), segment.written..segment.written);
                 }
-                _ => runs.push((segment.bytes(), segment.written)),
+                _ => runs.push((segment.bytes(), segment.written..segment.written)),
             }
         }
         for (run, written) in runs {
+            let written = self.note_merged(written);
             piece.clip(&run).into_iter().for_each(|part| self.put(edit, &part, written));
         }
         self.live.compacted(piece.bytes.start);
@@ -295,12 +330,17 @@ impl VersionedMap {
     /// Makes the holes in `bytes` count as written at `version`.
     pub fn note_holes_written(&mut self, bytes: Range<u64>, version: Version) {
         self.note_changed(version, &bytes);
+        if !bytes.is_empty() {
+            let all = Piece { bytes: bytes.clone(), source: Source::Hole };
+            self.note_put(self.live.grid().tile_of_run(&all), version, version);
+        }
         self.note_zeroed(bytes, version);
     }
 
     fn note_zeroed(&mut self, bytes: Range<u64>, version: Version) {
         self.zeroed.insert(bytes, version);
         if self.zeroed.len() > MAX_ZEROED_RUNS {
+            self.notes().overstated.add_holes(version);
             let runs: Vec<_> = std::mem::take(&mut self.zeroed).into_iter().collect();
             for pair in runs.chunks(2) {
                 let ((first, one), (last, other)) = (&pair[0], &pair[pair.len() - 1]);
@@ -309,41 +349,46 @@ impl VersionedMap {
         }
     }
 
-    /// Whether a selected byte was written after `since`. Once neighbours have been merged, a write
-    /// to one of them counts for all, and so does any write if the budget runs out. So this may say
-    /// yes wrongly, but never no.
-    pub fn written_since(
-        &self,
-        selection: &Selection,
+    /// The stamps of the selected bytes that are later than `since`. Too few if the budget runs out.
+    pub(super) fn stamps_after<'a>(
+        &'a self,
         since: Version,
-        budget: &StepBudget,
-    ) -> bool {
+        selection: &'a Selection,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = Stamp> {
         let span = selection.span();
-        let mut zeroed = self.zeroed.overlapping(span.clone());
-        let mut live = self.live.within(span).take_while(|_| budget.try_spend(1));
-        zeroed.any(|(bytes, &written)| written > since && selection.touches(bytes.clone()))
-            || live.any(|segment| segment.written > since && selection.touches(segment.bytes()))
-            || self.tile_written_since(selection, since, budget)
-            || budget.is_spent()
+        let holes = self.zeroed.overlapping(span.clone());
+        let holes = holes.map(|(bytes, &written)| (Stamp::Hole(written), bytes.clone()));
+        let runs = self.live.within(span).take_while(|_| budget.try_spend(1));
+        let runs = runs.map(|it| (Stamp::of_entry(it.born, it.written), it.bytes()));
+        let newer = holes.chain(runs).filter(move |(stamp, _)| stamp.version() > since);
+        let tiles = std::iter::once_with(move || self.stamps_of_tiles(since, selection, budget));
+        newer
+            .filter_map(|(stamp, it)| selection.touches(it).then_some(stamp))
+            .chain(tiles.flatten())
     }
 
-    fn tile_written_since(
-        &self,
-        selection: &Selection,
+    fn stamps_of_tiles<'a>(
+        &'a self,
         since: Version,
-        budget: &StepBudget,
-    ) -> bool {
+        selection: &'a Selection,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = Stamp> {
         let (grid, span) = (self.live.grid(), selection.span());
         let whole = grid.tile_of(selection, Source::Hole);
         let tiles = match whole {
             Some(whole) => self.live.tiles_under(&whole, budget),
             None => self.live.tiles_within(&span, budget),
         };
-        let newer = tiles.into_iter().filter(|(it, _)| it.written > since);
+        let newer = tiles.into_iter().filter(move |(it, _)| it.written > since);
         let newer = newer.take_while(|(it, _)| budget.try_spend(it.steps_to_open()));
-        newer.flat_map(|(it, part)| it.members_in(grid, part)).any(|(it, part)| {
-            it.written.is_none_or(|written| written > since)
-                && !grid.selected(&part, selection).is_empty()
+        newer.flat_map(move |(entry, part)| {
+            entry.members_in(grid, part).into_iter().filter_map(move |(member, part)| {
+                let of_entry = Stamp::of_entry(entry.born, entry.written);
+                let stamp = member.written.map_or(of_entry, Stamp::Moved);
+                (stamp.version() > since && !grid.selected(&part, selection).is_empty())
+                    .then_some(stamp)
+            })
         })
     }
 
@@ -482,6 +527,10 @@ impl VersionedMap {
         });
         pages.flatten()
     }
+}
+
+fn spanning(one: Range<Version>, other: Range<Version>) -> Range<Version> {
+    one.start.min(other.start)..one.end.max(other.end)
 }
 
 /// Sorts tiles, and keeps as many as a page takes. Moves `next` down to the first that is left out.

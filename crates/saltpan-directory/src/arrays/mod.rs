@@ -19,6 +19,8 @@ mod segment;
 mod successions;
 mod tiles;
 mod unjoined;
+mod write_history;
+mod write_log;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -42,6 +44,7 @@ pub(crate) use self::mosaic::{Adjoining, MAX_MEMBERS, Member, Mosaic, Mosaics, a
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::successions::Successions;
 pub(crate) use self::tiles::TileSegment;
+pub(crate) use self::write_history::WriteHistory;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
 use crate::doubts::records::Doubts;
 use crate::index::sets::set_member;
@@ -88,6 +91,8 @@ pub(crate) struct Arrays {
     pub doubts: Doubts,
     #[serde(skip)]
     pub successions: Successions,
+    #[serde(skip)]
+    pub write_history: WriteHistory,
     /// Those that an entry has made or updated, while a rebuild wants to know.
     #[serde(skip)]
     pub touched: Option<BTreeSet<ArrayId>>,
@@ -141,6 +146,7 @@ impl Arrays {
         self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
         self.description_bytes += array.description_bytes();
         self.copies.add(&array);
+        self.write_history.take_from(&mut array);
         self.by_id.insert(array.id, Arc::new(array));
     }
 
@@ -185,6 +191,7 @@ impl Arrays {
         let before = (array.last_write, array.is_deleted());
         self.copies.remove(array);
         change(array);
+        self.write_history.take_from(array);
         self.copies.add(array);
         let newest = self.successions.newest(id);
         if newest.is_some_and(|it| it != (id, array.access)) && self.tree.is_visible(id) {
@@ -208,6 +215,7 @@ impl Arrays {
         );
         if array.has_no_versions() {
             self.by_id.remove(&id);
+            self.write_history.remove(id);
             self.successions.remove(id, |form| self.tree.is_visible(form));
         } else {
             self.description_bytes += array.description_bytes();

@@ -104,7 +104,12 @@ impl TileSegment {
         self.mosaic.as_ref().map_or(1, |it| it.count)
     }
 
-    /// Those tiles.
+    /// From the version of its oldest member's write to its own.
+    pub(super) fn writes(&self) -> Range<Version> {
+        self.members().filter_map(|it| it.written).fold(self.written, Version::min)..self.written
+    }
+
+    /// The tiles that it stands for.
     pub fn members(&self) -> impl Iterator<Item = Member> {
         match &self.mosaic {
             Some(mosaic) => Either::Left(mosaic.members()),

@@ -84,10 +84,6 @@ impl Directory {
             return Ok(Attempt::Crowded);
         }
 
-        for (id, writes) in by_array(commit.writes.iter()) {
-            let Some(array) = self.arrays.get(id) else { continue };
-            self.recent_writes.note_commit(self.version, array, &writes);
-        }
         self.unmap(&cuts);
         let ids = self.list(commit.series, &new);
         for (id, writes) in by_array(on_top.into_iter()) {

@@ -20,7 +20,6 @@ use crate::budget::{PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, StepBu
 use crate::commands::revisions::Checked;
 use crate::commands::validation::writes_were_lost;
 use crate::outcomes::Attempt;
-use crate::recent_writes::MAX_SHAPES;
 use crate::rules::writes::{outline, steps_to_outline};
 use crate::series::{Reference, SeriesTable};
 
@@ -168,7 +167,6 @@ impl Directory {
         for id in staging.iter().map(|it| it.target).chain(lent) {
             self.arrays.update(id, |it| it.hide_changes(version));
         }
-        self.note_staged_writes(&staging);
         overlay_cuts.iter().for_each(|cut| self.unmap_on_top(cut));
         self.batches.set_phase(txn, Phase::Publishing);
         if has_edits {
@@ -176,16 +174,6 @@ impl Directory {
         }
         checked.into_iter().for_each(|checked| self.apply_revision(&user, checked));
         Ok(Attempt::Busy)
-    }
-
-    fn note_staged_writes(&mut self, stagings: &[Staging]) {
-        let mut entries = 0;
-        for staging in stagings.iter().filter(|it| !it.appends && !it.is_lent) {
-            let arrays = self.arrays.get(staging.id).zip(self.arrays.get(staging.target));
-            let Some((staged, target)) = arrays.filter(|_| entries < MAX_SHAPES) else { continue };
-            entries += staged.map.live.entries();
-            self.recent_writes.note_staged(self.version, staged, target);
-        }
     }
 
     /// Names and attributes have no versions, so edits to them cannot be hidden until a later entry.
@@ -402,9 +390,6 @@ impl Directory {
     fn reveal(&mut self, staging: Staging) -> Option<u64> {
         let (version, mut first_row) = (self.version, None);
         let rows = self.arrays.get(staging.id).map_or(0, |staged| staged.spec.rows());
-        if let Some(started) = self.arrays.get(staging.target).and_then(Array::publishing_since) {
-            self.recent_writes.note_published((started, staging.id), (version, staging.target));
-        }
         self.arrays.update(staging.target, |array| {
             first_row = staging.appends.then(|| array.spec.rows());
             if staging.appends && rows > 0 {

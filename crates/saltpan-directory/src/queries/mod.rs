@@ -9,9 +9,10 @@ mod shown;
 mod status;
 
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{ArrayId, Index, Result, SeriesId, TxnId, User, Version};
+use saltpan_proto::{ArrayId, Index, Reason, Result, Selection, SeriesId, TxnId, User, Version};
 
 use crate::Directory;
+use crate::arrays::Array;
 use crate::budget::{ANSWERING, StepBudget};
 
 /// An answer about several series stops once it has gone through this many of their extents,
@@ -128,8 +129,8 @@ impl Directory {
             return Ok(Answer::Publishing);
         }
         let budget = StepBudget::full(ANSWERING);
-        let mut layers = array.layers().into_iter();
-        Ok(Answer::Written(layers.any(|map| map.written_since(&selection, Version(0), &budget))))
+        let has_stamp = array.stamps_after(Version(0), &selection, &budget).next().is_some();
+        Ok(Answer::Written(has_stamp || budget.is_spent()))
     }
 
     fn changed(&self, user: &User, id: ArrayId, index: &Index, since: Version) -> Result<Answer> {
@@ -145,11 +146,32 @@ impl Directory {
             let may_have_changed = array.last_write > since;
             return Ok(if may_have_changed { Answer::Publishing } else { Answer::Pending });
         }
+        let has_changed = array.last_append > since
+            || (array.last_write > since && self.is_written_since(array, &selection, since)?);
+        Ok(if has_changed { Answer::Changed(self.version) } else { Answer::Pending })
+    }
+
+    /// Whether a commit that a reader of `since` did not see has written a selected byte.
+    fn is_written_since(
+        &self,
+        array: &Array,
+        selection: &Selection,
+        since: Version,
+    ) -> Result<bool> {
         let (budget, shown) = (StepBudget::full(ANSWERING), array.last_shown_by(since));
-        let changed = array.last_append > since
-            || (array.last_write > since
-                && array.layers().iter().any(|map| map.written_since(&selection, shown, &budget))
-                && !self.recent_writes.have_spared(array, &selection, since, &budget));
-        Ok(if changed { Answer::Changed(self.version) } else { Answer::Pending })
+        let after = |it| self.arrays.write_history.is_written_since(array, selection, it, &budget);
+        let answer = match after(shown) {
+            Some(true) | None if array.may_have_shown_more(since) => after(since).filter(|&it| it),
+            answer => answer,
+        };
+        answer.ok_or_else(|| {
+            let name = self.arrays.name(array.id);
+            let message = format!(
+                "so much has been written since version {since} that the pool no longer knows \
+                 whether this range of array {name:?} was; read the range, and wait from that \
+                 read's version"
+            );
+            Reason::Forgotten.error_of(&name, message)
+        })
     }
 }

@@ -159,7 +159,6 @@ proptest! {
         let (array, grid) = (pool.create(spec("a", &SHAPE)), Grid::of(&spec("a", &SHAPE)));
         let mut history = BTreeMap::from([(pool.version(), vec![None; BYTES as usize])]);
         let (mut pins, mut written) = (vec![pool.version()], vec![Version(0); BYTES as usize]);
-        let mut is_exact = true;
         for (kind, bounds, sides, per_entry, per_series, watched) in steps {
             let mut places: Places = history.values().next_back().unwrap().clone();
             let (index, watched) = (index_of(bounds), index_of(watched));
@@ -196,7 +195,6 @@ proptest! {
                         places[at as usize] = (kind != 8).then_some((id, offset));
                         written[at as usize] = pool.version();
                     }
-                    is_exact &= kind != 8;
                     history.insert(pool.version(), places);
                 }
                 9 => pins.push(pool.version()),
@@ -222,8 +220,7 @@ proptest! {
                 BTreeSet::from_iter(expected.iter().flatten().map(|it| it.0)).into_iter().for_each(|id| drop(pool.series(id)));
                 let query = Query::Changed { user: user(1), array, index: watched.clone(), since: version };
                 let has_changed = bytes.runs().flatten().any(|at| written[at as usize] > version);
-                let says_so = pool.directory.query(&query) != Ok(Answer::Pending);
-                prop_assert!(says_so == has_changed || (says_so && !is_exact));
+                pool.check_change(&query, has_changed);
             }
         }
         pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();

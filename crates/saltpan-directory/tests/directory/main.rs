@@ -28,3 +28,4 @@ mod tasks;
 mod tiles;
 mod tree_model;
 mod validation;
+mod waits;

@@ -46,7 +46,6 @@ struct Model {
     history: BTreeMap<Version, Places>,
     /// For each byte, when it was last written and when it was last mapped.
     times: Vec<(Version, Version)>,
-    compacted: bool,
     pins: Vec<Version>,
     horizon: Version,
     extents: BTreeSet<SeriesId>,
@@ -60,17 +59,7 @@ impl Model {
         let array = pool.create(spec("a", &[64]));
         let horizon = pool.version();
         let (history, times) = ([(horizon, vec![None; 64])].into(), vec![Default::default(); 64]);
-        Self {
-            pool,
-            array,
-            history,
-            times,
-            compacted: false,
-            pins: vec![],
-            horizon,
-            extents: [].into(),
-            pack: None,
-        }
+        Self { pool, array, history, times, pins: vec![], horizon, extents: [].into(), pack: None }
     }
 
     fn at(&self, version: Version) -> &Places {
@@ -126,7 +115,6 @@ impl Model {
         }
         self.history.insert(version, places);
         self.extents.insert(extent.id.series());
-        self.compacted = true;
     }
 
     /// Afterwards exactly the extents that a needed version maps are left, and the rest were freed.
@@ -230,7 +218,7 @@ impl Model {
             let times = self.times[within.clone()].iter().chain(&self.times[64..]);
             let written = times.into_iter().any(|&(written, _)| written > version);
             let woken = self.pool.changed(self.array, part.clone(), version);
-            assert!(woken == written || (woken && self.compacted));
+            assert_eq!(woken, written);
         }
         let stored = self.at(self.pool.version()).iter().flatten().count();
         assert_eq!(self.pool.status().stored_bytes, stored as u64);

@@ -180,9 +180,7 @@ proptest! {
             for (&since, then) in &pins {
                 prop_assert_eq!(&places(&pool, array, since), then);
                 let query = Query::Changed { user: user(1), array, index: index.clone(), since };
-                if index.resolve(&shape, 1).unwrap().0.runs().flatten().any(|at| written[at as usize] > since) {
-                    prop_assert_ne!(pool.directory.query(&query), Ok(Answer::Pending));
-                }
+                pool.check_change(&query, index.resolve(&shape, 1).unwrap().0.runs().flatten().any(|at| written[at as usize] > since));
             }
         }
         pool.must(Command::Maintenance(Maintenance::MergeOverlay { array }));

@@ -500,6 +500,13 @@ impl Pool {
         matches!(self.directory.query(&query).expect("the array exists"), Answer::Changed(_))
     }
 
+    /// The answer to a `Query::Changed` must be exact.
+    #[track_caller]
+    pub fn check_change(&self, query: &Query, has_changed: bool) {
+        let expected = if has_changed { Answer::Changed(self.version()) } else { Answer::Pending };
+        assert_eq!(self.directory.query(query), Ok(expected));
+    }
+
     pub fn series(&self, id: SeriesId) -> Series {
         let Ok(Answer::Series(found)) = self.directory.query(&Query::Series(vec![id])) else {
             panic!()

@@ -175,9 +175,7 @@ proptest! {
                 prop_assert_eq!(&read(&pool, array, version, part.clone()).unwrap()[..], &expected[part.start as usize..part.end as usize]);
                 let bytes = watched.resolve(&SHAPE, 1).unwrap().0;
                 let query = Query::Changed { user: user(1), array, index: watched.clone(), since: version };
-                if bytes.runs().flatten().any(|at| written[at as usize] > version) {
-                    prop_assert_ne!(pool.directory.query(&query), Ok(Answer::Pending));
-                }
+                pool.check_change(&query, bytes.runs().flatten().any(|at| written[at as usize] > version));
             }
         }
         let (before, places) = (pool.version(), history.into_values().next_back().unwrap());
