@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use saltpan_proto::{Doubt, Error, Outcome, Reason, Result, TxnId, User};
+use saltpan_proto::{Doubt, Error, Outcome, Reason, Result, STAGING_PREFIX, TxnId, User};
 use serde::{Deserialize, Serialize};
 
 use crate::commands::purge::Purge;
@@ -69,6 +69,8 @@ pub(super) enum Other {
         name: String,
         purge: Purge,
     },
+    /// A hidden array by which a program knows that the change has been made. It goes if that is undone.
+    MadeReceipt(String),
 }
 
 /// These changes, and those of the doubts that they closed.
@@ -89,8 +91,10 @@ impl Other {
         }
     }
 
-    pub(super) fn describe(&self) -> String {
-        match self {
+    /// Nothing if users do not know of it.
+    pub(super) fn describe(&self) -> Option<String> {
+        Some(match self {
+            Self::MadeReceipt(_) => return None,
             Self::MadeSnapshot(name) => format!("made snapshot {name:?}"),
             Self::DeletedSnapshot { snapshot, .. } => {
                 format!("deleted snapshot {:?}", snapshot.name)
@@ -108,7 +112,7 @@ impl Other {
                 format!("{verb} change {}", record.doubt.id)
             }
             Self::Reopened(id) => format!("put change {id} in doubt again"),
-        }
+        })
     }
 }
 
@@ -136,7 +140,15 @@ impl Doubts {
 
     /// Fails for a name that is in doubt, or lies under one that is.
     pub fn check_name(&self, name: &str) -> Result<()> {
+        self.check_receipt(name)?;
         self.at_or_above(name).map_or(Ok(()), |(name, record)| Err(record.error(name)))
+    }
+
+    fn check_receipt(&self, name: &str) -> Result<()> {
+        let is_it = |it: &&Other| matches!(it, Other::MadeReceipt(made) if made == name);
+        let mut open = self.open.values().take_while(|_| name.starts_with(STAGING_PREFIX));
+        let found = open.find(|it| with_inner(&it.others).iter().any(is_it));
+        found.map_or(Ok(()), |it| Err(it.error(it.doubt.names.first().map_or(name, |it| it))))
     }
 
     /// Likewise, and for a name that has one under it.

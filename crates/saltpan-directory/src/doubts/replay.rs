@@ -11,7 +11,7 @@ use crate::arrays::Arrays;
 use crate::commands::purge::Purge;
 use crate::outcomes::{Outcomes, TxnState};
 use crate::rules::names::Names;
-use crate::tree::Tree;
+use crate::tree::{STAGING, Tree};
 
 /// A directory that is being rebuilt.
 pub struct Replay {
@@ -101,9 +101,9 @@ impl Replay {
         directory.free_all_deleted();
 
         let mut change = Change { transactions: Vec::from_iter(transactions), ..Change::default() };
-        for id in directory.arrays.touched.take().unwrap_or_default() {
-            change.note_node(directory, &tree, id);
-        }
+        let touched = directory.arrays.touched.take().unwrap_or_default();
+        touched.iter().for_each(|&id| change.note_node(directory, &tree, id));
+        touched.iter().for_each(|&id| change.note_receipt(directory, &tree, id));
         if let Some(other) =
             other.filter(|_| own.is_some_and(|it| change.transactions.contains(&it)))
         {
@@ -178,7 +178,7 @@ impl Replay {
         let owner = owners.first().copied().filter(|_| owners.len() == 1 && !is_operators);
         let [before, after] = sides.map(|it| directory.add_side(it, owner.unwrap_or(0)));
         let (names, described) =
-            (Vec::from_iter(names), others.iter().map(Other::describe).collect());
+            (Vec::from_iter(names), others.iter().filter_map(Other::describe).collect());
         let doubt = Doubt { id, owner, names, others: described, transactions, before, after };
         directory.open_doubt(Record { doubt, is_listed, others });
     }
@@ -220,6 +220,17 @@ impl Change {
         }
     }
 
+    /// Notes an array that the last entry made under `.staging`, together with a change that can be seen.
+    fn note_receipt(&mut self, Directory { arrays, .. }: &Directory, old: &Tree, id: ArrayId) {
+        if !self.names.is_empty()
+            && old.node(id).is_none()
+            && arrays.tree.node(id).is_some_and(|it| it.parent == Some(STAGING))
+            && arrays.get(id).is_some_and(|it| !it.is_group)
+        {
+            self.others.push(Other::MadeReceipt(arrays.name(id)));
+        }
+    }
+
     fn note_other(&mut self, directory: &Directory, other: Other) {
         match &other {
             Other::MadeSnapshot(name) => {
@@ -236,7 +247,7 @@ impl Change {
                 self.names.extend(record.doubt.names.iter().cloned());
                 self.is_listed |= record.is_listed;
             }
-            Other::Quota { .. } | Other::Reopened(_) => {}
+            Other::Quota { .. } | Other::Reopened(_) | Other::MadeReceipt(_) => {}
         }
         self.others.push(other);
     }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use saltpan_proto::directory::Rules;
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArraySpec, Doubt, Error, GroupInfo, Outcome, Result, STAGING_PREFIX, User,
     Version,
@@ -66,6 +67,14 @@ impl Directory {
             // A repeat of one of them is told its version again, and where its rows went.
             record.doubt.transactions.iter().for_each(|&txn| self.outcomes.remember(txn));
             record.others.into_iter().for_each(|it| self.keep_other(it));
+        } else {
+            for other in &record.others {
+                if let Other::MadeReceipt(name) = other
+                    && let Some(receipt) = self.arrays.tree.find(name)
+                {
+                    self.remove(receipt);
+                }
+            }
         }
         self.arrays.doubts.settled.insert(record.doubt.id, outcome);
     }
@@ -79,6 +88,7 @@ impl Directory {
             Other::PlannedPurge { purge, .. } => self.apply_purge(&purge),
             Other::Closed { record, outcome: Some(outcome) } => self.make_final(record, outcome),
             Other::MadeSnapshot(_)
+            | Other::MadeReceipt(_)
             | Other::Quota { .. }
             | Other::Closed { .. }
             | Other::Reopened(_) => {}
@@ -119,7 +129,7 @@ impl Directory {
             Other::Reopened(id) => {
                 self.arrays.doubts.remove(id).map(|record| Other::Closed { record, outcome: None })
             }
-            Other::Purge { .. } | Other::PlannedPurge { .. } => None,
+            Other::Purge { .. } | Other::PlannedPurge { .. } | Other::MadeReceipt(_) => None,
         }
     }
 
@@ -156,7 +166,17 @@ impl Directory {
         }
         unused.iter().for_each(|&id| self.arrays.tree.delete(id, now));
         self.free_deleted(unused);
+        if self.follows(Rules::Format9) {
+            copies.into_iter().for_each(|(original, copy)| self.join_copy(original, copy));
+        }
         Ok(())
+    }
+
+    /// Snapshots name the original, and what closes the copy must close them.
+    fn join_copy(&mut self, original: ArrayId, copy: ArrayId) {
+        if let Some(access) = self.arrays.get(copy).map(|it| it.access) {
+            self.arrays.successions.join([original, copy], access);
+        }
     }
 
     /// Makes hidden arrays that share the bytes which others had at `version`: all of them, or none.
