@@ -26,5 +26,12 @@ pub fn run(target: &Target, lost: Vec<NodeId>) -> Result<()> {
             list("voter", &lost)
         );
     }
+    if let Some(unix_s) = unix_s.filter(|_| !members.is_empty()) {
+        println!(
+            "if the pool took any commit after {}, a disk has gone back in time and those commits \
+             are missing: stop the pool, and see \"Two histories\" in the runbook",
+            date(unix_s)
+        );
+    }
     Ok(())
 }

@@ -61,7 +61,7 @@ impl Shared {
 
     fn take_response(&self, to: &str, response: Response) -> Result<Reply, Unreachable> {
         self.relay_route.lock().take_if(|relay_route| relay_route.leader == to);
-        if !self.accept(&response.standing) {
+        if !self.accept(&response.standing) || self.is_replaced(&response.standing) {
             return Err(Unreachable::Lost);
         }
         if let Some(voter_set) = &response.voter_set {

@@ -48,7 +48,7 @@ impl Histories {
         self.halted.clone().or(rival.map(|(_, why)| why.clone()))
     }
 
-    /// What this node says of itself, but for whether it leads.
+    /// What this node says of itself, but for its process and whether it leads.
     pub fn standing(&self, own: &Config, view: &PoolView) -> Standing {
         Standing {
             node: own.node,
@@ -58,7 +58,7 @@ impl Histories {
             voters: view.voter_set.voters.len(),
             members_up: self.members_up,
             is_live: is_recent(self.renewed_at) && self.halted.is_none(),
-            leads: false,
+            ..Standing::default()
         }
     }
 

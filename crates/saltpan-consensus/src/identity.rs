@@ -30,22 +30,35 @@ pub(crate) struct Sender {
     pub address: String,
 }
 
-/// This process's claim to its node id.
-pub(crate) struct Claim {
+/// One process of a node.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Process {
     pub instance: u64,
     /// Its last incarnation, once it has joined.
     joined: Option<Incarnation>,
+}
+
+impl Process {
+    /// Whether this record of its node is that of a later process.
+    pub fn is_replaced_by(self, member: &Member) -> bool {
+        member.instance != self.instance && self.joined.is_some_and(|it| member.incarnation > it)
+    }
+}
+
+/// This process's claim to its node id.
+pub(crate) struct Claim {
+    pub process: Process,
     /// The address of the process to which it has given way.
     lost_to: Option<String>,
 }
 
 impl Claim {
     pub fn new(instance: u64) -> Self {
-        Self { instance, joined: None, lost_to: None }
+        Self { process: Process { instance, joined: None }, lost_to: None }
     }
 
     pub fn has_joined(&self) -> bool {
-        self.joined.is_some()
+        self.process.joined.is_some()
     }
 
     pub fn lost_to(&self) -> Option<&str> {
@@ -55,9 +68,9 @@ impl Claim {
     /// Takes in the directory's record of this node. A process that has been replaced never takes
     /// its id back, or two that cannot reach each other would replace each other for ever.
     pub fn handle_member(&mut self, member: &Member) {
-        if member.instance == self.instance {
-            self.joined = self.joined.max(Some(member.incarnation));
-        } else if self.joined.is_some_and(|joined| member.incarnation > joined) {
+        if member.instance == self.process.instance {
+            self.process.joined = self.process.joined.max(Some(member.incarnation));
+        } else if self.process.is_replaced_by(member) {
             self.give_way(&member.address);
         }
     }

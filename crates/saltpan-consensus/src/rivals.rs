@@ -8,6 +8,7 @@ use saltpan_proto::{NodeId, VOTERS};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::identity::Process;
 use crate::lineage::{Branch, Cause, History, Lineage};
 use crate::pool_view::PoolView;
 
@@ -19,6 +20,7 @@ const MOST_VOTERS_OF_OLD_DISKS: usize = 3;
 pub(crate) struct Standing {
     pub node: NodeId,
     pub address: String,
+    pub process: Process,
     /// The newest commit that it knows of, and the history that this belongs to.
     pub committed: Position,
     pub lineage: Lineage,
@@ -127,7 +129,10 @@ pub(crate) fn explain(ruling: Ruling, other: &Standing) -> String {
     match ruling {
         Ruling::Halt => format!("{found}; {HALTED}"),
         Ruling::AwaitLeader | Ruling::Follow(_) => {
-            format!("{found}, which went on without this node; this node follows its leader")
+            format!(
+                "{found}, which went on without this node and WITHOUT COMMITS that it knows of; this \
+                 node follows its leader; see \"Two histories\" in the runbook"
+            )
         }
         Ruling::Accept | Ruling::Ignore => format!(
             "{found}, from an old disk, a rebuild or a copy of the pool, and is not obeyed; see \

@@ -148,7 +148,7 @@ impl Shared {
     }
 
     pub fn instance(&self) -> u64 {
-        self.claim.lock().instance
+        self.claim.lock().process.instance
     }
 
     pub fn sender(&self) -> Sender {
@@ -205,14 +205,22 @@ impl Shared {
         may_speak
     }
 
+    /// Whether another process has joined in the sender's place. The sender stops once it hears of that.
+    /// Until then it must count in no quorum, since its successor may count in another.
+    pub fn is_replaced(&self, other: &Standing) -> bool {
+        let view = self.view.lock();
+        view.membership.members.get(&other.node).is_some_and(|it| other.process.is_replaced_by(it))
+    }
+
     pub fn is_halted(&self) -> bool {
         self.histories.lock().halted.is_some()
     }
 
     pub fn standing(&self) -> Standing {
         let leads = self.replica.lock().role.leader;
+        let process = self.claim.lock().process;
         let view = self.view.lock();
-        Standing { leads, ..self.histories.lock().standing(&self.config, &view) }
+        Standing { leads, process, ..self.histories.lock().standing(&self.config, &view) }
     }
 
     /// Takes in the commit that comes with a message. False if the message must be dropped.
@@ -237,8 +245,13 @@ impl Shared {
             return false;
         }
         let mut view = self.view.lock();
+        let known = view.committed.index;
         let ruling = self.histories.lock().pass_gate(&self.config, &mut view, other, is_news);
         drop(view);
+        if let Ruling::Follow(shared_to) = ruling {
+            let given_up = self.host.metrics().counter("directory_entries_given_up");
+            given_up.add(known.saturating_sub(shared_to));
+        }
         if matches!(ruling, Ruling::Follow(_) | Ruling::Halt) {
             *self.leader.lock() = None;
             self.news.notify_one();

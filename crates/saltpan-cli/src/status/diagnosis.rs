@@ -192,6 +192,10 @@ impl Report {
             "with a failed drive, which its log names: repair replaces its shards; replace the drive and restart the node",
         );
         complain(
+            &|node| node.counter("directory_entries_given_up") > 0,
+            "back with commits that the pool went on without, at a rebuild or `resume --lost`: have users check their last results from before that, then restart the node",
+        );
+        complain(
             &|node| node.counter("key_file_unusable") > 0,
             "with a key file that a restart could not use: copy it from another machine",
         );
