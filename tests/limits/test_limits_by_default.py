@@ -37,8 +37,6 @@ FILL = """
 """
 
 
-# The bug is a lag in the charging, which a busy machine causes too. So the control sweeps slowly.
-@pytest.mark.open_bug("USR8", shows="often")
 @pytest.mark.parametrize("case", ["paused", "control"])
 def test_a_snapshot_after_each_sweep_does_not_outrun_the_quota(
     start_pool, second_user: int, case: str

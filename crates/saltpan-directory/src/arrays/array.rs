@@ -453,6 +453,32 @@ impl Array {
         costs
     }
 
+    /// The old bytes that a user's snapshots keep, and that the user is not yet charged for. A collection
+    /// has yet to pass them, or has charged them to what is `kept_through` a silent node's last version.
+    pub(super) fn uncharged_bytes(
+        &self,
+        uid: u32,
+        kept_through: Option<Version>,
+        budget: &StepBudget,
+    ) -> u64 {
+        let own = self.snapshots.iter().filter(|&(_, &owner)| owner == uid);
+        let kept = BTreeSet::from_iter(own.filter_map(|(&at, _)| Some(self.epoch(at)?.from)));
+        if kept.is_empty() {
+            return 0;
+        }
+        let is_uncharged = |&[first, last]: &[Version; 2]| {
+            Some(first) <= kept_through
+                && !(kept.contains(&first) || kept.contains(&last))
+                && kept.range(first..last).next().is_some()
+        };
+        let of_map = |map: &VersionedMap| {
+            let parked = map.retired.parked().filter(|(ends, _)| is_uncharged(ends));
+            map.retired.unparked_bytes(&kept, budget)
+                + parked.map(|it| it.1.data_bytes).sum::<u64>()
+        };
+        self.layers().into_iter().map(of_map).sum()
+    }
+
     /// What would be freed if only the `held` epochs were kept.
     pub(super) fn kept_beyond(&self, held: &BTreeSet<Version>) -> Cost {
         let parked = self.layers().into_iter().flat_map(|map| map.retired.parked());

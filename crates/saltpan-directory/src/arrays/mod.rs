@@ -285,6 +285,16 @@ impl Arrays {
         cost.map_or(0, |it| it.data_bytes)
     }
 
+    /// What a user's snapshots keep and will be charged for later. `None` if it takes too long to count.
+    pub fn uncharged_bytes(&self, uid: u32) -> Option<u64> {
+        let budget = StepBudget::new(COLLECTION_STEPS, PUBLISHING);
+        let ids =
+            if self.kept_through.is_some() { &self.with_old_versions } else { &self.with_garbage };
+        let arrays = ids.iter().filter_map(|&id| self.get(id));
+        let bytes = arrays.map(|it| it.uncharged_bytes(uid, self.kept_through, &budget)).sum();
+        (!budget.is_spent()).then_some(bytes)
+    }
+
     /// From now on, a collection with an older horizon does nothing.
     pub fn raise_horizon(&mut self, horizon: Version) {
         self.horizon = self.horizon.max(horizon);

@@ -71,6 +71,13 @@ impl Entry<'_> {
         }
     }
 
+    fn len(self) -> u64 {
+        match self {
+            Self::Run(dead) => dead.len,
+            Self::Tile(tile) => tile.len,
+        }
+    }
+
     fn memory_bytes(self) -> u64 {
         match self {
             Self::Run(_) => ENTRY_BYTES,
@@ -211,6 +218,19 @@ impl Retired {
 
     pub fn recent_entries(&self) -> usize {
         self.recent.len() + self.entries_in_bulks
+    }
+
+    /// The bytes that one of `pins` sees, of the entries that no collection has dealt with. Too few if
+    /// the budget runs out.
+    pub fn unparked_bytes(&self, pins: &BTreeSet<Version>, budget: &StepBudget) -> u64 {
+        let recent = self.recent.iter().filter_map(|&(_, key)| self.get(key));
+        let recent = recent.map(|(entry, versions)| (versions, entry.len()));
+        let in_bulks = self.bulks.iter().flat_map(|bulk| {
+            let runs = bulk.segments.iter().map(|it| (it.born..bulk.died, it.len));
+            runs.chain(bulk.tiles.iter().map(|it| (it.born..bulk.died, it.len)))
+        });
+        let all = recent.chain(in_bulks).take_while(|_| budget.try_spend(4));
+        all.filter_map(|(versions, len)| pins.range(versions).next().map(|_| len)).sum()
     }
 
     /// What only pins keep, in groups, each with the first and the last pin that sees it.

@@ -94,7 +94,13 @@ impl Directory {
             attempt => it.awaiting_release(attempt),
         });
         match applied {
-            Ok(Applied::OverBudget | Applied::Busy | Applied::Staged(_) | Applied::Queued) => {
+            Ok(
+                Applied::OverBudget
+                | Applied::Busy
+                | Applied::Staged(_)
+                | Applied::Queued
+                | Applied::AwaitsCollection(_),
+            ) => {
                 return applied;
             }
             Ok(Applied::Crowded) => return Ok(self.answer_to_wait()),

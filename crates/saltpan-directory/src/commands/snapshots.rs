@@ -54,6 +54,12 @@ impl Directory {
         let begun = self.catalog.unfinished.as_ref().filter(|it| it.txn == txn);
         let begun = begun.cloned().zip(self.arrays.capture.clone());
         let is_new = begun.is_none();
+        if is_new
+            && self.follows(Rules::Format9)
+            && let Some(wait) = self.check_earlier_snapshots(user.uid)?
+        {
+            return Ok(wait);
+        }
         let (mut unfinished, capture) =
             begun.unwrap_or_else(|| self.begin_snapshot((txn, user), name, prefix));
         let first_bytes = if is_new { weight_of_snapshot(&unfinished.snapshot) } else { 0 };
@@ -78,6 +84,19 @@ impl Directory {
         self.catalog.operators.extend(user.operator.then_some(user.uid));
         self.recharge_snapshot(user.uid, 0, first_bytes);
         Ok(self.add_part(unfinished, capture, part))
+    }
+
+    /// Fails if a user's quota has no room for what their snapshots keep already. Only a collection
+    /// charges for that, and one silent node holds collections up.
+    fn check_earlier_snapshots(&self, uid: u32) -> Result<Option<Attempt>> {
+        if !self.membership().quotas.contains_key(&uid) {
+            return Ok(None);
+        }
+        let Some(bytes) = self.arrays.uncharged_bytes(uid) else {
+            let why = "what this user's snapshots keep has yet to be counted; try again";
+            return Ok(Some(Attempt::AwaitsCollection(Error::Unavailable(why.into()))));
+        };
+        self.shares().check_quota(uid, 0, bytes).map(|()| None)
     }
 
     fn begin_snapshot(

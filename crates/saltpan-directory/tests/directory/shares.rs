@@ -228,6 +228,26 @@ fn dead_bytes_that_compaction_has_not_freed_count_beyond_a_sweep_or_two() {
 }
 
 #[test]
+fn snapshots_pass_a_quota_by_one_version_at_most_although_nothing_is_collected() {
+    for deletes in [false, true] {
+        let mut pool = Pool::new(3);
+        pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(8 * MIB) }).unwrap();
+        let mut array = pool.create(spec("a", &[4 * MIB]));
+        let sweep = |number: u32| {
+            if deletes {
+                pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+                array = pool.create(spec("a", &[4 * MIB]));
+            }
+            // No snapshot sees the first of these.
+            (0..2).for_each(|_| _ = pool.write(array, 0..4 * MIB));
+            pool.catalog(1, snapshot(&number.to_string(), "a"))
+        };
+        let answers = [0, 1, 2].map(sweep);
+        assert!(matches!(answers, [Ok(_), Ok(_), Err(Error::NoSpace(_))]), "{answers:?}");
+    }
+}
+
+#[test]
 fn an_append_waits_for_the_collection_of_an_old_version_that_strands_dead_bytes() {
     let mut pool = Pool::new(3);
     pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(50 * MIB) }).unwrap();
