@@ -67,10 +67,26 @@ def small_disk(
     subprocess.run(["umount", "--lazy", disk], check=True)
 
 
-@pytest.mark.open_bug("USR9", shows="often")
 @pytest.mark.parametrize("options", [[], ["--flash", "128MiB"]], ids=["default", "control"])
 def test_one_user_leaves_flash_for_the_next(small_disk: None, options: list[str]) -> None:
     with standins.running(6, *options) as stand_ins:
         stand_ins.run(0, FILL, uid=60001)
         stand_ins.run(1, 'pool.create("small", 3)[:] = 1', uid=60002)
         assert stand_ins.connect().open("small")[:].tolist() == [1] * 3
+
+
+def test_stand_ins_offer_no_more_than_their_disk_has_free(small_disk: None, public_dir) -> None:
+    def offered_mib() -> float:
+        return stand_ins.total("flash_capacity_bytes") / standins.MIB
+
+    subprocess.run(["fallocate", "--length", "500MiB", public_dir / "d/other"], check=True)
+    with standins.running(2) as stand_ins:
+        assert 300 < offered_mib() < 450
+        assert "until they restart" in stand_ins.command("up", "--nodes", 4).stdout
+        stand_ins.command("down")
+        stand_ins.up()
+        assert 300 < offered_mib() < 450
+        (public_dir / "d/other").unlink()
+        stand_ins.command("down")
+        stand_ins.up()
+        assert 700 < offered_mib() < 900

@@ -54,6 +54,9 @@ pub struct Config {
     pub memory: Size,
     /// How much flash it may use. By default nine tenths of its file systems.
     pub flash: Option<Size>,
+    /// Its part of a disk that it shares with other nodes: the most that `flash` is by default.
+    /// `saltpan up` sets it.
+    pub flash_share: Option<Size>,
     /// The most of `flash` that goes to copies of other nodes' shards, for sweeps that read them again.
     pub flash_cache: Option<Size>,
     /// Whether it only keeps the range directory: it holds no shards, runs no programs, and is preferred as a voter.

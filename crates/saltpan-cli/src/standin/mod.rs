@@ -3,6 +3,7 @@
 mod addresses;
 mod cgroup;
 mod copies;
+mod disk_shares;
 mod launch;
 mod layout;
 mod ownership;

@@ -11,7 +11,7 @@ use saltpan_proto::{NodeId, PoolId, Size};
 
 use super::launch::Started;
 use super::layout::{self, StandIns};
-use super::{addresses, cgroup, copies, launch, ports, process, ready};
+use super::{addresses, cgroup, copies, disk_shares, launch, ports, process, ready};
 use crate::words::node_id;
 
 const MAX_NODES: i64 = 4096;
@@ -43,7 +43,7 @@ pub struct UpArgs {
     /// The memory that each node shares with its programs [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
-    /// The flash that each node may use [default: what the disk has]
+    /// The flash that each node may use [default: an equal part of the disk's free space]
     #[arg(long, value_name = "SIZE")]
     flash: Option<Size>,
     /// Any other setting of the node's configuration file, for the nodes that this starts
@@ -124,6 +124,15 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
                 node.id
             );
         }
+    }
+    let running = pool.running().count();
+    if running == 0 || count > present {
+        disk_shares::divide(&mut pool.nodes);
+    }
+    if running > 0 && count > present && like.flash.is_none() {
+        println!(
+            "note: the nodes that were running keep their larger part of the disk until they restart"
+        );
     }
     pool.make_subdirectories()?;
     cap_memory(pool, pool_id, &stopped);
