@@ -9,6 +9,9 @@ use saltpan_proto::PoolId;
 pub struct GatewayConfig {
     /// The pool that the node belongs to.
     pub pool: PoolId,
+    /// Keys the names of the threads that hold locks. It is the same in the node's next process, since
+    /// a batch's locks outlive a restart.
+    pub owner_secret: [u8; 32],
     /// Where programs connect.
     pub socket: PathBuf,
     /// The one budget of the node and its programs.

@@ -55,6 +55,11 @@ impl PoolKey {
         public_name(&self.current) as u32
     }
 
+    /// A secret for another `purpose`. It tells nothing about the key, and changes when that is rotated.
+    pub fn derive(&self, purpose: &str) -> [u8; 32] {
+        derive(&self.current, purpose)
+    }
+
     /// The newest first.
     pub(crate) fn secrets(&self) -> impl Iterator<Item = Secret> + use<> {
         [self.current].into_iter().chain(self.previous)
@@ -118,10 +123,13 @@ fn random_secret() -> Secret {
     secret
 }
 
-fn public_name(secret: &Secret) -> u64 {
+fn derive(secret: &Secret, purpose: &str) -> [u8; 32] {
     let key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, secret);
-    let tag = ring::hmac::sign(&key, b"saltpan pool id");
-    u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
+    *ring::hmac::sign(&key, purpose.as_bytes()).as_ref().first_chunk().expect("a tag has 32 bytes")
+}
+
+fn public_name(secret: &Secret) -> u64 {
+    u64::from_le_bytes(*derive(secret, "saltpan pool id").first_chunk().expect("it has 32 bytes"))
 }
 
 fn sync_folder_of(path: &Path) -> io::Result<()> {

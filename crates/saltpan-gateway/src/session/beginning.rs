@@ -1,6 +1,6 @@
 //! The calls that begin a transaction.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -35,7 +35,7 @@ pub(super) fn begin(
     let uses: Vec<_> = ranges.iter().map(use_of).collect();
     let read = BeginRequest {
         user: session.user.clone(),
-        owner: lock_owner(session.user.uid, session.pid, session.attachment.number, thread),
+        owner: owner_in(&session, thread),
         ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
         at,
         batch,
@@ -64,7 +64,7 @@ pub(super) fn begin_batch(
     earlier: Option<TxnId>,
 ) -> Result<Work> {
     let reservation = session.transactions.reserve(handle, 0)?;
-    let owner = lock_owner(session.user.uid, session.pid, session.attachment.number, thread);
+    let owner = owner_in(&session, thread);
     let forgotten = reservation.forgotten.clone();
     let work = async move {
         let batch = match earlier {
@@ -163,17 +163,28 @@ fn open(
     Ok(begun)
 }
 
+fn owner_in(session: &Session, thread: u64) -> LockOwner {
+    let secret = &session.gateway.config.owner_secret;
+    lock_owner(secret, session.user.uid, (session.pid, session.attachment.number), thread)
+}
+
 /// Programs number their own threads, and one that has two connections is still one owner.
 ///
 /// The kernel gives a pid of 0 for every program outside the node's pid namespace. Those can be
-/// told apart only by their connections.
+/// told apart only by their connections, whose numbers the node's next process gives out again.
 ///
 /// A program chooses `thread`, so the hash has a secret key. It covers the user, since a connection
 /// can outlive its pid, which another user's program may then get.
-fn lock_owner(uid: u32, pid: u32, connection: u64, thread: u64) -> LockOwner {
-    static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    let program = if pid == 0 { !connection } else { pid.into() };
-    LockOwner { pid, thread: KEY.hash_one((uid, program, thread)) }
+fn lock_owner(
+    secret: &[u8; 32],
+    uid: u32,
+    (pid, connection): (u32, u64),
+    thread: u64,
+) -> LockOwner {
+    static THIS_PROCESS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    let program = if pid == 0 { THIS_PROCESS.hash_one(connection) } else { pid.into() };
+    let hasher = BuildHasherDefault::<DefaultHasher>::new();
+    LockOwner { pid, thread: hasher.hash_one((secret, uid, program, thread)) }
 }
 
 #[cfg(test)]
@@ -182,7 +193,7 @@ mod tests {
 
     #[test]
     fn equal_thread_numbers_are_one_owner_only_within_one_program() {
-        let owner = |pid, connection| lock_owner(1, pid, connection, 1).thread;
+        let owner = |pid, connection| lock_owner(&[0; 32], 1, (pid, connection), 1).thread;
         assert_eq!(owner(7, 0), owner(7, 1));
         assert_ne!(owner(7, 0), owner(8, 0));
         assert_ne!(owner(0, 0), owner(0, 1));
@@ -191,6 +202,6 @@ mod tests {
 
     #[test]
     fn a_user_who_has_kept_a_connection_does_not_own_the_locks_of_its_pids_next_program() {
-        assert_ne!(lock_owner(1, 7, 0, 1), lock_owner(2, 7, 1, 1));
+        assert_ne!(lock_owner(&[0; 32], 1, (7, 0), 1), lock_owner(&[0; 32], 2, (7, 1), 1));
     }
 }

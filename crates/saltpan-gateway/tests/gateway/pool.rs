@@ -172,6 +172,7 @@ fn start_gateway(dir: PathBuf, engine: Engine, left: (Vec<Unclaimed>, SavedSessi
     fs::set_permissions(dir.join("socket"), Permissions::from_mode(0o777)).expect("it is ours");
     let cgroup = Some(dir.clone());
     let config = GatewayConfig {
+        owner_secret: [0; 32],
         pool: POOL,
         socket: dir.join("socket"),
         memory_bytes: MEMORY_BYTES,
