@@ -124,7 +124,6 @@ def test_an_opener_that_waits_for_its_own_batch_gets_deadlock(
     assert ends_within(opener, 45) == "deadlock"
 
 
-@pytest.mark.open_bug("RCD5", raises=saltpan.Unavailable, shows="often")
 @pytest.mark.parametrize("interval_s", [0.005, 2], ids=["busy", "control"])
 def test_rewrites_that_fit_do_not_cost_a_paused_node_its_versions(
     start_pool, usual_restart_wait: None, interval_s: float

@@ -298,6 +298,9 @@ impl Directory {
             Maintenance::Release { node, lapsed_at, keeps_shards } => {
                 self.release(node, lapsed_at, keeps_shards)
             }
+            Maintenance::ReleaseArrays { node, lapsed_at, arrays } => {
+                self.release_arrays(node, lapsed_at, arrays)
+            }
             Maintenance::ReleaseShards { node, lapsed_at } => self.release_shards(node, lapsed_at),
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));

@@ -7,6 +7,8 @@
 //! effect, the answer or the cost of a command asks [`Directory::follows`] first.
 
 use bytes::Bytes;
+use imbl::OrdSet;
+use saltpan_proto::ArrayId;
 use saltpan_proto::directory::Rules;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
@@ -21,11 +23,17 @@ struct Additions {
     rules: Rules,
     successions: Successions,
     write_history: Option<WriteHistory>,
+    released: OrdSet<ArrayId>,
 }
 
 impl Default for Additions {
     fn default() -> Self {
-        Self { rules: Rules::Format8, successions: Successions::default(), write_history: None }
+        Self {
+            rules: Rules::Format8,
+            successions: Successions::default(),
+            write_history: None,
+            released: OrdSet::new(),
+        }
     }
 }
 
@@ -34,13 +42,15 @@ impl Additions {
         Self {
             rules: directory.rules,
             successions: directory.arrays.successions.clone(),
+            released: directory.arrays.released.clone(),
             write_history: Some(directory.arrays.write_history.clone()),
         }
     }
 
     /// Completes a directory that has only its first part.
     fn add_to(self, mut directory: Directory) -> Directory {
-        let Self { rules, successions, write_history } = self;
+        let Self { rules, successions, write_history, released } = self;
+        directory.arrays.released = released;
         directory.arrays.write_history =
             write_history.unwrap_or_else(|| WriteHistory::starting_after(directory.version));
         directory.arrays.successions = successions;

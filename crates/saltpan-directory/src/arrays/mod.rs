@@ -70,6 +70,9 @@ pub(crate) struct Arrays {
     pub capture: Option<Capture>,
     /// No version up to this one is collected, since a silent node may be reading any of them.
     pub kept_through: Option<Version>,
+    /// The arrays for which that no longer holds, since a write needed their room.
+    #[serde(skip)]
+    pub released: OrdSet<ArrayId>,
     /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
     /// have been reported yet, so they stay until every node has reported since.
     let_go: OrdMap<(ArrayId, Version), (Version, u32)>,
@@ -356,10 +359,11 @@ impl Arrays {
         }
     }
 
-    /// What is kept for silent nodes and for nobody else, given the other nodes' `pins`.
-    pub fn kept_for_lapses_alone(&self, pins: &BTreeSet<Pin>) -> Cost {
+    /// What each array keeps for silent nodes and for nobody else, given the other nodes' `pins`.
+    pub fn kept_for_lapses_alone(&self, pins: &BTreeSet<Pin>) -> Vec<(ArrayId, Cost)> {
         let kept = |it: &Array| it.kept_beyond(&held_epochs(it, &self.known_pins_on(it, pins)));
-        self.old().map(kept).fold(Cost::default(), |sum, cost| sum + cost)
+        let arrays = self.old().filter(|it| !self.released.contains(&it.id));
+        arrays.map(|it| (it.id, kept(it))).filter(|it| it.1 != Cost::default()).collect()
     }
 
     /// Those of the nodes' `pins` that are on an array, and those that the directory holds itself.
@@ -370,7 +374,8 @@ impl Arrays {
         budget: &StepBudget,
     ) -> Vec<(Version, Payer)> {
         budget.try_spend(4 * self.holds.len() as u64);
-        let lapsed = self.kept_through.into_iter().flat_map(|last| array.epochs_through(last));
+        let kept_through = self.kept_through.filter(|_| !self.released.contains(&array.id));
+        let lapsed = kept_through.into_iter().flat_map(|last| array.epochs_through(last));
         let mut all = self.known_pins_on(array, pins);
         all.extend(lapsed.map(|version| (version, LAPSES)));
         all

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::share::Limit;
-use saltpan_proto::{Error, Incarnation, NodeId, Result, Tile, User, Version};
+use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, User, Version};
 
 use crate::Directory;
 use crate::arrays::LiveMap;
@@ -35,6 +35,17 @@ impl Directory {
         // A collection that was proposed before the node joined again lacks its pins.
         self.arrays.raise_horizon(Version(self.nodes.last_incarnation(node).0));
         self.set_lapse(node, keeps_shards.then_some(Lapse { keeps_versions: false, ..lapse }));
+    }
+
+    pub(crate) fn release_arrays(
+        &mut self,
+        node: NodeId,
+        lapsed_at: Version,
+        arrays: Vec<ArrayId>,
+    ) {
+        if self.nodes.lapse(node).is_some_and(|it| it.at == lapsed_at && it.keeps_versions) {
+            self.arrays.released.extend(arrays);
+        }
     }
 
     /// Every incarnation that had ended by the lapse began before it.
@@ -123,6 +134,10 @@ impl Directory {
     pub(crate) fn set_lapse(&mut self, node: NodeId, lapse: Option<Lapse>) {
         self.nodes.records.entry(node).and_modify(|record| record.lapse = lapse);
         let keeping = self.nodes.lapses().filter(|(_, it)| it.keeps_versions);
-        self.arrays.kept_through = keeping.map(|(_, it)| it.at).max();
+        let kept_through = keeping.map(|(_, it)| it.at).max();
+        if kept_through.is_none() || kept_through > self.arrays.kept_through {
+            self.arrays.released.clear();
+        }
+        self.arrays.kept_through = kept_through;
     }
 }

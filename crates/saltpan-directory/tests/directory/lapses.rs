@@ -84,6 +84,30 @@ fn a_silent_nodes_bytes_are_kept_for_five_minutes_through_a_change_of_leader() {
 }
 
 #[test]
+fn a_write_that_lacks_flash_gets_the_largest_array_first_and_the_rest_only_if_it_still_does() {
+    let mut pool = Pool::new(4);
+    let arrays = [("small", 100), ("large", 10_000)].map(|(name, len)| {
+        let array = pool.create(spec(name, &[len]));
+        pool.write(array, 0..len);
+        (array, len)
+    });
+    let (version, incarnation) = (pool.version(), pool.incarnation(3));
+    pool.must(Command::Maintenance(Maintenance::Lapse { node: NODE, incarnation }));
+    arrays.into_iter().for_each(|(array, len)| _ = pool.write(array, 0..len));
+    let mut leader = Leader::new(pool);
+    leader.silent.insert(3);
+    leader.run_ms(1000);
+    for expected in [[true, false], [false, false]] {
+        let flash_need = Some(FlashNeed { shard_bytes: 100, total_bytes: 0 });
+        let heartbeat = Heartbeat { flash_need, ..leader.heartbeat(0) };
+        leader.send(heartbeat);
+        leader.run_ms(3000);
+        leader.pool.restore();
+        assert_eq!(arrays.map(|(it, _)| leader.pool.map(it, version, 0..100).is_ok()), expected);
+    }
+}
+
+#[test]
 fn versions_that_are_written_during_the_silence_are_collected() {
     let mut paused = Paused::new();
     let (array, later) = (paused.pin.array, paused.leader.pool.version());

@@ -115,23 +115,24 @@ fn check(
         let reserve = (fits_reserve && is_displaced).then_some(Room::WriteReserve);
         return ordinary.or(reserve).ok_or(Failure::Full);
     };
-    let held = state.bytes_by_user.entry(uid).or_default();
+    let held = &state.bytes_by_user.entry(uid).or_default().clone();
     let held_bytes = held.get().saturating_add(bytes);
     let factor = if shard_use == ShardUse::Temporary { TEMPORARY_FACTOR } else { COMMIT_FACTOR };
     let quota_bytes = node.roster.membership().quotas.get(&uid).copied().unwrap_or(u64::MAX);
     // Twice, because the shards of a commit are counted until this node hears of it.
-    let excess_bytes =
-        held_bytes.saturating_sub(quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2));
-    if excess_bytes == 0 && is_within_share(held_bytes, total_bytes, room_bytes, factor) {
+    let most_bytes = quota_bytes.max(LEAST_QUOTA_BYTES).saturating_mul(2);
+    // What is kept for silent nodes is the pool's to pay for, so no quota is a reason to release it.
+    let fits_quota = held_bytes <= most_bytes
+        || held_bytes.saturating_sub(lapsed_bytes(node, state, uid)) <= most_bytes;
+    if fits_quota && is_within_share(held_bytes, total_bytes, room_bytes, factor) {
         Ok(Room::Ordinary)
-    } else if excess_bytes == 0 && fits_reserve {
+    } else if fits_quota && fits_reserve {
         Ok(Room::WriteReserve)
     } else if held.get() == 0 {
         Err(Failure::Full)
     } else {
         node.refusals.note(uid, Limit::UncommittedFlash, held, node.host.now());
-        let is_quota = excess_bytes > 0 && excess_bytes > lapsed_bytes(node, state, uid);
-        Err(if is_quota { Failure::OverQuota } else { Failure::OverShare })
+        Err(if fits_quota { Failure::OverShare } else { Failure::OverQuota })
     }
 }
 

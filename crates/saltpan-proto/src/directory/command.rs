@@ -175,6 +175,8 @@ pub enum Maintenance {
     JoinTiles { array: ArrayId },
     /// The entries that follow are decided by these rules. A leader that finds earlier ones logs this first.
     AdoptRules(Rules),
+    /// Like `Release`, of these arrays' versions alone, and for every silent node at once.
+    ReleaseArrays { node: NodeId, lapsed_at: Version, arrays: Vec<ArrayId> },
 }
 
 /// How commands are decided. An entry is always replayed by the rules under which it was logged.

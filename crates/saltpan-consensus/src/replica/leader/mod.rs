@@ -298,7 +298,9 @@ impl Leadership {
             }
             // A drained node may be switched off, so it first leaves the voter set. This comes again.
             Maintenance::Drained { node, .. } if state.voter_set.contains(node) => {}
-            Maintenance::Release { .. } | Maintenance::ReleaseShards { .. } => {
+            Maintenance::Release { .. }
+            | Maintenance::ReleaseShards { .. }
+            | Maintenance::ReleaseArrays { .. } => {
                 tracing::info!(?maintenance, "releasing what was kept for a silent node");
                 self.pipeline.stage(maintenance)
             }
