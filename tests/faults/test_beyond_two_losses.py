@@ -29,7 +29,7 @@ def check_is_new_or_refused(cluster: Cluster, node: int) -> None:
         assert read_once_available(cluster.dir, node, "a").tolist() == [7] * 10
 
 
-def commit_on_three_of_five(cluster: Cluster) -> None:
+def commit_on_three_of_five(cluster: Cluster, until_saved: bool = False) -> None:
     """Nodes 0 to 2 get a commit that 3 and 4, and an image of node 0, lack. Then all stop."""
     cluster.start(*cluster.nodes)
     wait_until(cluster.is_protected, "the pool to start")
@@ -49,6 +49,8 @@ def commit_on_three_of_five(cluster: Cluster) -> None:
         return False
 
     wait_until(has_committed, "a commit")
+    for number in range(3 * until_saved):  # A voter saves the news of a commit with later entries.
+        saltpan.connect(cluster.dir, node=0).create(f"later-{number}", 1)
     cluster.stop()
 
 
@@ -63,6 +65,21 @@ def test_an_old_disk_beside_two_lost_voters_brings_no_old_values_back(case: str)
         with contextlib.suppress(*[TroubleError] * (case == "old disk")):
             cluster.resume(0, 1, 2)
         check_is_new_or_refused(cluster, 3)
+
+
+@pytest.mark.waits
+@pytest.mark.parametrize("case", ["old disk", "control"])
+def test_status_says_if_a_lost_voter_returns_with_commits_that_the_pool_lacks(case: str) -> None:
+    with machines(5) as cluster:
+        commit_on_three_of_five(cluster, until_saved=True)
+        if case == "old disk":
+            go_back(cluster)
+        cluster.start(0, 3, 4)
+        cluster.resume(0, 1, 2)
+        cluster.start(1, 2)
+        wait_until(cluster.is_protected, "them to join")
+        problems = " ".join(cluster.status(0)["problems"])
+        assert ("commits that the pool went on without" in problems) == (case == "old disk")
 
 
 @pytest.mark.open_bug("KN9", shows="often")

@@ -117,7 +117,9 @@ def test_a_voter_and_its_clone_do_not_make_two_quorums(gated, committer: str) ->
 
         if committer == "clone":
             start_clone()
-            wait_until(lambda: "in service" in (cluster.dir / "log/clone.log").read_text(), "a join")
+            wait_until(
+                lambda: "in service" in (cluster.dir / "log/clone.log").read_text(), "a join"
+            )
         else:
             reconnect(cluster, gates, twin)
         wait_until(lambda: count_voters(cluster, leader) == 5, "five voters")

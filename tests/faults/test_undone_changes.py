@@ -1,0 +1,77 @@
+"""`doubts undo` leaves nothing of a change, and what it brings back is the same array to its users."""
+
+import shutil
+import signal
+from collections.abc import Callable
+
+import pytest
+import xarray as xr
+
+import saltpan
+from saltpan.xarray import write_dataset
+from security.users import ALICE, CAROL, acting, seen, write_step
+from standins import StandIns
+
+Change = Callable[[], object]
+
+
+def leave_in_doubt(start_pool, prepare: Callable[..., Change]) -> tuple[StandIns, Change]:
+    """Rebuilds a pool on its leader, just after the change that `prepare` gives."""
+    for _ in range(6):  # Now and then a later entry shows that the change was committed.
+        stand_ins = start_pool(3)
+        stand_ins.wait_for_health()
+        pool = stand_ins.connect(leader := stand_ins.leader())
+        change = prepare(stand_ins, pool)
+        for name in ("one", "other"):
+            pool.create(name, 1)
+        change()
+        stand_ins.signal(signal.SIGSTOP, leader)
+        stand_ins.kill(0, 1, 2)
+        for node in {0, 1, 2} - {leader}:
+            shutil.rmtree(stand_ins.dir / f"node-{node}")
+        stand_ins.command("rebuild-directory", "--yes")
+        stand_ins.up()
+        if '"gauges/level"' in stand_ins.command("doubts").stdout:
+            return stand_ins, change
+        stand_ins.command("down")
+    raise RuntimeError("the change was never in doubt")
+
+
+@pytest.mark.parametrize("decision", ["undo", "keep"])
+def test_a_delayed_write_is_made_again_only_if_it_was_undone(start_pool, decision: str) -> None:
+    def prepare(_: StandIns, pool: saltpan.Pool) -> Change:
+        write_dataset(xr.Dataset({"level": ("time", [1.0, 1.0])}), "gauges", pool=pool)
+        part, region = xr.Dataset({"level": ("time", [2.0])}).chunk(), {"time": slice(1, 2)}
+        write = write_dataset(part, "gauges", pool=pool, region=region, compute=False)
+        return lambda: write.compute(scheduler="sync")
+
+    stand_ins, compute = leave_in_doubt(start_pool, prepare)
+    with pytest.raises(saltpan.InDoubt):
+        compute()
+    stand_ins.command("doubts", decision, "--all")
+    level = stand_ins.connect().open("gauges/level")
+    assert level[:].tolist() == [1, 1 if decision == "undo" else 2]
+    if decision == "keep":
+        level[1] = 3
+    compute()
+    assert level[:].tolist() == [1, 2 if decision == "undo" else 3]
+
+
+@pytest.mark.parametrize("case", ["deletion", "control"])
+def test_closing_an_array_after_an_undo_closes_its_snapshots(start_pool, second_user, case) -> None:
+    def prepare(stand_ins: StandIns, pool: saltpan.Pool) -> Change:
+        write_step(pool, "loads-the-modules", 0)
+        with acting(stand_ins, ALICE) as alice:
+            write_step(alice, "gauges", 7)
+        pool.create_snapshot("nightly")
+        if case == "deletion":
+            return lambda: pool.delete("gauges/level")
+        return lambda: pool.open("gauges/level").__setitem__(..., 1)
+
+    stand_ins, _ = leave_in_doubt(start_pool, prepare)
+    stand_ins.command("doubts", "undo", "--all")
+    with acting(stand_ins, ALICE) as alice:
+        assert seen(alice, "gauges/level", "nightly") == {7}
+        alice.chmod("gauges/level", 0o600)
+    with acting(stand_ins, CAROL) as carol:
+        assert not seen(carol, "gauges/level", "nightly")
