@@ -1,0 +1,18 @@
+# USR9: one user filled the disk of a default pool of stand-ins
+
+**Found by** an independent tester (a model), on `bfc7fe74`.
+
+**How it showed.** One user appended until `NoSpace`. A second user and the operator were then refused 24 bytes, and `status` said `healthy`.
+
+**Cause.** Each stand-in offered nine tenths of the same file system. Shares and reserves are parts of the sum, so none applied.
+
+**Fix.** `saltpan up` divides 80% of the disk's free space, with what the pool has taken, among the stand-ins on it. It writes that to the setting `flash_share` whenever it starts a stopped pool or adds nodes.
+
+| Other option | Why not |
+|---|---|
+| Write `flash` itself | A later `up` could not tell it from the operator's. The replica's room would also grow to all that one node's `flash` leaves. |
+| Divide the disk's size | Most disks are partly full of other files, so the shares would still not apply. |
+
+**Tests.** `one_user_leaves_flash_for_the_next` and `stand_ins_offer_no_more_than_their_disk_has_free`, in `limits/test_limits_by_default.py`.
+
+**Cost.** A default pool takes at most 80% of what was free. Nodes that run while others are added keep their larger part until they restart, and `up` says so. Files that others write later can still fill the disk.
