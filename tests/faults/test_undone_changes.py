@@ -38,7 +38,7 @@ def leave_in_doubt(start_pool, prepare: Callable[..., Change]) -> tuple[StandIns
 
 
 @pytest.mark.parametrize("decision", ["undo", "keep"])
-def test_a_delayed_write_is_made_again_only_if_it_was_undone(start_pool, decision: str) -> None:
+def test_a_delayed_write_counts_as_made_only_if_it_was_kept(start_pool, decision: str) -> None:
     def prepare(_: StandIns, pool: saltpan.Pool) -> Change:
         write_dataset(xr.Dataset({"level": ("time", [1.0, 1.0])}), "gauges", pool=pool)
         part, region = xr.Dataset({"level": ("time", [2.0])}).chunk(), {"time": slice(1, 2)}
@@ -53,8 +53,11 @@ def test_a_delayed_write_is_made_again_only_if_it_was_undone(start_pool, decisio
     assert level[:].tolist() == [1, 1 if decision == "undo" else 2]
     if decision == "keep":
         level[1] = 3
-    compute()
-    assert level[:].tolist() == [1, 2 if decision == "undo" else 3]
+        compute()
+        assert level[:].tolist() == [1, 3]
+    else:
+        with pytest.raises(saltpan.NotFound, match="gauges/level"):  # As after a restore.
+            compute()
 
 
 @pytest.mark.parametrize("case", ["deletion", "control"])
