@@ -8,7 +8,6 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import saltpan
 from standins import MIB, StandIns, noise, wait_until
 
 
@@ -58,7 +57,7 @@ def test_a_node_that_starts_before_it_hears_of_a_rebuild_keeps_its_shards(start_
     stand_ins.command("down")
     rebuild_from(tmp_path / "old", stand_ins, "left")
     stand_ins.up()
-    # The shards count as garbage only once their writer's incarnation has ended in this history too.
+    # The shards are garbage only once their writer's incarnation has ended in this history too.
     stand_ins.stop(0)
     stand_ins.up()
     time.sleep(8)  # A node asks about an undecided shard every 2 s.

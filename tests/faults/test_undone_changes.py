@@ -1,4 +1,4 @@
-"""`doubts undo` leaves nothing of a change, and what it brings back is the same array to its users."""
+"""`doubts undo` leaves nothing of a change, and what it brings back is still the same array."""
 
 import shutil
 import signal
