@@ -17,6 +17,9 @@ pub struct UpgradeArgs {
     /// Copies of the other voters' `directory/checkpoint`, if this one stopped amid commits
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
     checkpoint: Vec<PathBuf>,
+    /// Go on although this group's attributes depended on which name a reader opened
+    #[arg(long, value_name = "NAME")]
+    accept_group: Vec<String>,
     /// Show the plan, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -39,6 +42,7 @@ pub fn run(target: &Target, args: &UpgradeArgs) -> Result<()> {
         println!("nothing to upgrade: this release starts every node here as it is");
         return Ok(());
     };
+    upgrade.check_readers(&args.accept_group)?;
     let nodes = count(upgrade.nodes().len(), "node");
     println!("The plan for {nodes}:");
     upgrade.lines().iter().for_each(|line| println!("- {line}"));

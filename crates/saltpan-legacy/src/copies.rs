@@ -12,6 +12,13 @@ pub(crate) struct Candidate<'a> {
     pub copy: &'a GroupCopy<'a>,
 }
 
+impl Candidate<'_> {
+    /// Whether a reader could not tell the two apart.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.copy.attrs.is_like(&other.copy.attrs) && self.copy.layout.is_like(&other.copy.layout)
+    }
+}
+
 /// Where the datasets are, and where their arrays come from.
 pub(crate) struct Datasets<'a> {
     /// The groups that hold a dataset's variable, or are its root.
@@ -34,13 +41,30 @@ impl<'a> Datasets<'a> {
     }
 
     /// The one of a group's [`contenders`] that a reader got who opened its whole dataset. One who
-    /// opened only the group could get another.
+    /// opened another name could get another: see [`Self::read_from`].
     pub fn choose<'c>(&self, group: &str, contenders: &[Candidate<'c>]) -> Option<Candidate<'c>> {
         let root = groups_above(group).find(|it| self.groups.contains(it)).unwrap_or(group);
-        contenders
-            .iter()
-            .copied()
-            .max_by_key(|it| (self.rank(it.carrier, root), it.carrier.order()))
+        self.highest(root, contenders.iter().copied())
+    }
+
+    /// The one of a group's `copies` that a reader got who opened `root`, which is the group or lies above it.
+    pub fn read_from<'c>(
+        &self,
+        root: &str,
+        group: &str,
+        copies: &[Candidate<'c>],
+    ) -> Option<Candidate<'c>> {
+        let own = copies.iter().copied().filter(|it| it.carrier.folder() == group);
+        let carried = copies.iter().copied().filter(|it| it.carrier.root() == Some(root));
+        self.highest(root, own).or_else(|| self.highest(root, carried))
+    }
+
+    fn highest<'c>(
+        &self,
+        root: &str,
+        copies: impl Iterator<Item = Candidate<'c>>,
+    ) -> Option<Candidate<'c>> {
+        copies.max_by_key(|it| (self.rank(it.carrier, root), it.carrier.order()))
     }
 
     /// A reader of the dataset `root` took the copy of the array that ranks highest. An array that

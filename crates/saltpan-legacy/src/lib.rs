@@ -11,6 +11,8 @@ mod owners;
 mod scope;
 mod tree;
 
+use std::collections::BTreeMap;
+
 use saltpan_proto::Access;
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +81,9 @@ pub struct Converted {
     pub ancestors: Vec<NewGroup>,
     /// What an operator should know, a sentence or two each.
     pub notes: Vec<String>,
+    /// The groups that read differently by which name was opened, each with a sentence on how. A group
+    /// now has one description, so some reader's answer changes: go on only with a user's consent.
+    pub disputed: BTreeMap<String, String>,
 }
 
 /// The name of the group that a name is in, which is empty for the root.

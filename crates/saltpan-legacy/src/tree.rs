@@ -30,6 +30,8 @@ struct Settled<'a> {
     /// None if it has strangers.
     access: Option<Access>,
     chosen: Option<Candidate<'a>>,
+    /// If readers got different copies: a name that they opened, and the copy other than `chosen` that it gave.
+    rival: Option<(&'a str, Candidate<'a>)>,
 }
 
 /// The names that are an array's, and lie above another array too. No tree can hold them.
@@ -55,8 +57,8 @@ pub fn convert(arrays: &[OldArray], scope: &Scope, operators: &[u32]) -> Result<
     let mut settled = BTreeMap::new();
     // A name sorts after that of its parent.
     for (name, group) in &found {
-        let parent = settled.get(parent_of(name)).and_then(|it: &Settled| it.access);
-        settled.insert(&**name, settle(name, group, parent, &datasets, operators));
+        let group = settle(name, group, &settled, &datasets, operators);
+        settled.insert(&**name, group);
     }
     let positions = positions(&in_order, &found);
     let (mut converted, prefix) = (Converted::default(), scope.prefix(arrays));
@@ -75,6 +77,7 @@ pub fn convert(arrays: &[OldArray], scope: &Scope, operators: &[u32]) -> Result<
         match held {
             Held::Whole | Held::Perhaps => {
                 converted.notes.extend(note_of_strangers(name, &found[name], group));
+                converted.disputed.extend(dispute(name, group).map(|it| (name.into(), it)));
                 converted.groups.push(new);
             }
             Held::Ancestor => converted.ancestors.push(new),
@@ -119,12 +122,14 @@ fn find_groups<'a>(in_order: &[&'a Carrier<'a>]) -> BTreeMap<String, Found<'a>> 
 }
 
 fn settle<'a>(
-    name: &str,
+    name: &'a str,
     group: &Found<'a>,
-    parent: Option<Access>,
+    above: &BTreeMap<&str, Settled>,
     datasets: &Datasets,
     operators: &[u32],
 ) -> Settled<'a> {
+    let access_of = |name: &str| above.get(name).and_then(|it| it.access);
+    let parent = access_of(parent_of(name));
     let access = match group.arrays[..] {
         [] => parent.or_else(|| access_above(&group.carriers, operators)),
         _ => access_above(&group.arrays, operators),
@@ -136,12 +141,21 @@ fn settle<'a>(
             || crate::is_within(it.carrier.folder(), name)
             || access.is_some_and(|access| access.owner == it.carrier.old.access.owner)
     };
-    let contenders = contenders(name, group.copies.iter().filter(may_speak).copied().collect());
-    let chosen = datasets.choose(name, &contenders);
+    let copies = Vec::from_iter(group.copies.iter().filter(may_speak).copied());
+    // A folder of strangers no longer opens as a dataset, so nobody can be misled through it.
+    let roots = groups_above(name).filter(|it| access_of(it).is_some()).chain(access.map(|_| name));
+    let read =
+        Vec::from_iter(roots.filter_map(|it| Some((it, datasets.read_from(it, name, &copies)?))));
+    let contenders = contenders(name, copies);
+    let was_read = |one: &Candidate| read.is_empty() || read.iter().any(|it| it.1.is_like(one));
+    let chosen =
+        datasets.choose(name, &contenders).filter(was_read).or(read.first().map(|it| it.1));
     // Each of the strangers read their own copy, so one counts only if the others are the same.
     let is_agreed =
         |one: &Candidate| contenders.iter().all(|it| it.copy.attrs.is_like(&one.copy.attrs));
-    Settled { access, chosen: chosen.filter(|it| access.is_some() || is_agreed(it)) }
+    let chosen = chosen.filter(|it| access.is_some() || is_agreed(it));
+    let rival = chosen.and_then(|chosen| read.into_iter().find(|it| !it.1.is_like(&chosen)));
+    Settled { access, chosen, rival }
 }
 
 /// A group's arrays come first, and then its subgroups.
@@ -154,6 +168,15 @@ fn positions<'a>(
     let mut next = BTreeMap::new();
     let place = |name| (name, *next.entry(parent_of(name)).and_modify(|it| *it += 1).or_insert(0));
     arrays.chain(groups).map(place).collect()
+}
+
+fn dispute(name: &str, settled: &Settled) -> Option<String> {
+    let (chosen, (root, rival)) = settled.chosen.zip(settled.rival)?;
+    Some(format!(
+        "{name:?} gets the attributes and dimensions that {:?} carried, but a reader of {root:?} got \
+         those that {:?} carried.",
+        chosen.carrier.old.name, rival.carrier.old.name
+    ))
 }
 
 fn note_of_strangers(name: &str, found: &Found, settled: &Settled) -> Option<String> {

@@ -127,6 +127,26 @@ fn a_subgroups_copies_are_ranked_among_all_of_its_dataset() {
 }
 
 #[test]
+fn a_group_is_disputed_if_it_read_differently_by_which_name_was_opened() {
+    let arrays = [
+        variable("p/g/x", ("foreign", "", 0), &[("", 1)]),
+        variable("p/g/b", ("native", "", 1), &[("", 2)]),
+        variable("p/h/y", ("foreign", "", 1), &[("", 1)]),
+    ];
+    assert_eq!(Vec::from_iter(whole(&arrays).disputed.into_keys()), ["p/g"]);
+    assert!(whole(&arrays[..2]).disputed.is_empty());
+    let [x, b, y] = arrays;
+    assert!(
+        whole(&[x, b, of(2, 2, 0o644, y)]).disputed.is_empty(),
+        "nobody can open a shared folder"
+    );
+
+    let outer = variable("d/v", ("d", "", 0), &[("g/bare", 1)]);
+    let inner = variable("d/g/w", ("d/g", "", 0), &[("bare", 2)]);
+    assert_eq!(Vec::from_iter(whole(&[outer, inner]).disputed.into_keys()), ["d/g/bare"]);
+}
+
+#[test]
 fn children_keep_their_order_and_markers_go() {
     let marker = OldArray {
         shape: vec![0],

@@ -66,6 +66,11 @@ impl Upgrade {
         &self.plan.lines
     }
 
+    /// Fails if it would change what some reader gets of a group, other than those `accepted`.
+    pub fn check_readers(&self, accepted: &[String]) -> Result<()> {
+        self.plan.check_readers(accepted).context("nothing was changed")
+    }
+
     /// It may be cut off anywhere, and planned and carried out again.
     pub fn carry_out(mut self) -> Result<()> {
         self.replicas.iter_mut().try_for_each(|replica| {

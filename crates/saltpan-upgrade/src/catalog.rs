@@ -90,6 +90,8 @@ pub(crate) struct Catalog {
     /// The markers that snapshots no longer hold, each with the snapshot's version.
     pub released: BTreeSet<(ArrayId, Version)>,
     pub notes: Vec<String>,
+    /// See [`Converted::disputed`]. Of a group that is so in several places, the first is described.
+    pub disputed: BTreeMap<String, String>,
 }
 
 impl Old {
@@ -116,11 +118,11 @@ impl Old {
              `pool.rename({{NAME: NEW}})`, and stop it again",
             clashes.iter().format(", ")
         );
-        let Converted { arrays, groups, notes, .. } =
+        let Converted { arrays, groups, notes, disputed, .. } =
             saltpan_legacy::convert(&arrays, &Scope::WHOLE, &self.catalog.operators)?;
         let groups = group_infos(pool, groups, self.version, self.arrays.unix_s);
         let dropped = staged.iter().map(|&(_, id)| id).collect();
-        let mut catalog = Catalog { groups, notes, dropped, ..Catalog::default() };
+        let mut catalog = Catalog { groups, notes, disputed, dropped, ..Catalog::default() };
         for (id, array) in ids.into_iter().zip(arrays) {
             match array {
                 Some(array) => _ = catalog.arrays.insert(id, array),
@@ -176,6 +178,9 @@ impl Old {
             format!("It may be of all of {:?} or of a part, so a restore asks which attributes to keep if they have changed.", it.name)
         }));
         notes.extend(converted.notes);
+        for (group, how) in converted.disputed {
+            catalog.disputed.entry(group).or_insert_with(|| format!("Snapshot {name:?}: {how}"));
+        }
         let [groups, ancestors] = [converted.groups, converted.ancestors]
             .map(|it| group_infos(pool, it, version, created_s));
         let snapshot = SnapshotInfo {

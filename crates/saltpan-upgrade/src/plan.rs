@@ -1,8 +1,9 @@
 //! What an upgrade will write, worked out before anything is changed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
+use itertools::Itertools;
 use saltpan_consensus::implant::{self, Point};
 use saltpan_directory::Frozen;
 use saltpan_proto::{NodeId, PoolId};
@@ -14,6 +15,8 @@ pub struct Plan {
     state: Option<(Point, Frozen)>,
     /// What to tell the operator, a line each.
     pub lines: Vec<String>,
+    /// See [`saltpan_legacy::Converted::disputed`].
+    disputed: BTreeMap<String, String>,
 }
 
 impl Plan {
@@ -27,7 +30,7 @@ impl Plan {
         }
         let Some(chosen) = evidence.choose(nodes)? else {
             let lines = vec!["No copy of the directory is here, so only the mark and the commit watermark change.".into()];
-            return Ok(Self { state: None, lines });
+            return Ok(Self { state: None, lines, disputed: BTreeMap::new() });
         };
         let (directory, catalog) = state::convert(&chosen.directory, pool)?;
         room::check(&directory, catalog.groups.len())?;
@@ -38,8 +41,24 @@ impl Plan {
             catalog.groups.len(),
             catalog.snapshots.len()
         );
-        let lines = [vec![summary], catalog.notes].concat();
-        Ok(Self { state: Some((chosen.point.clone(), directory.freeze())), lines })
+        let lines =
+            [vec![summary], catalog.notes, catalog.disputed.values().cloned().collect()].concat();
+        let state = Some((chosen.point.clone(), directory.freeze()));
+        Ok(Self { state, lines, disputed: catalog.disputed })
+    }
+
+    /// Fails if the upgrade changes what some reader gets of a group, other than those `accepted`.
+    /// Accepting changes nothing in the result, so all machines still get the same.
+    pub fn check_readers(&self, accepted: &[String]) -> Result<()> {
+        let open = || self.disputed.iter().filter(|(group, _)| !accepted.contains(group));
+        ensure!(
+            open().next().is_none(),
+            "some groups read differently by which name was opened, and can now have only one \
+             description:\n{}\nSettle them under the old release, or accept that with `{}`",
+            open().map(|(_, how)| format!("- {how}")).format("\n"),
+            open().map(|(group, _)| format!("--accept-group {group:?}")).format(" ")
+        );
+        Ok(())
     }
 
     /// Only a node that had a log gets one.

@@ -44,6 +44,12 @@ def restore_backup(
     manifest, uid = _manifest.read(folder, operators)
     if not any(is_under(name, prefix) for name in (*manifest.arrays, *manifest.groups)):
         raise NotFound(f"the backup {os.fspath(path)} has nothing under {prefix!r}")
+    disputes = [how for name, how in manifest.disputed.items() if is_under(name, prefix)]
+    if disputes and attributes is None:
+        raise ValueError(
+            "in the release that wrote this backup, a group read differently by which name was "
+            f"opened: {' '.join(disputes)} Accept that with `--attributes saved`"
+        )
     if lacking := [name for name in manifest.left_out if is_under(name, prefix)]:
         warnings.warn(f"this backup lacks {lacking[0]!r} ({len(lacking)} in all)", stacklevel=2)
     for note in manifest.notes:

@@ -39,6 +39,8 @@ class Manifest:
     """The scratch arrays, which no backup has. Older releases did not record them."""
     notes: list[str] = field(default_factory=list)
     """What the conversion of an older format had to decide."""
+    disputed: dict[str, str] = field(default_factory=dict)
+    """The groups of an older format that read differently by which name was opened, and how."""
 
 
 def write(folder: Path, manifest: Manifest) -> None:
@@ -91,9 +93,9 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
     def groups(key: str) -> dict[str, SavedGroup]:
         return {it["name"]: SavedGroup.of(SimpleNamespace(**it)) for it in contents[key]}
 
-    notes: list[str] = []
+    notes, disputed = list[str](), dict[str, str]()
     if contents["format"] != _FORMAT:
-        contents, notes = _old_manifests.convert(contents, operators)
+        contents, notes, disputed = _old_manifests.convert(contents, operators)
     arrays = [SimpleNamespace(**it | {"fill": bytes([*it["fill"]])}) for it in contents["arrays"]]
     return Manifest(
         contents["pool"],
@@ -105,6 +107,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
         contents["left_out"],
         contents.get("scratch"),
         notes,
+        disputed,
     )
 
 

@@ -15,8 +15,8 @@ _SUFFIX = ".array"
 
 def convert(
     contents: Mapping[str, Any], operators: Collection[int]
-) -> tuple[dict[str, Any], list[str]]:
-    """Also returns what a user should be told of the conversion."""
+) -> tuple[dict[str, Any], list[str], dict[str, str]]:
+    """Also returns the `notes` and the `disputed` groups of a `Manifest`."""
     left_out = contents.get("left_out", [])
     entries, notes = _without_clashes(contents["arrays"], left_out)
     request = {
@@ -29,7 +29,8 @@ def convert(
     pairs = zip(entries, answer["arrays"], strict=True)
     arrays = [old | new | {"id": None, "scratch": False} for old, new in pairs if new is not None]
     groups = {key: [each | {"id": None} for each in answer[key]] for key in ("groups", "ancestors")}
-    return {"pool": None, "arrays": arrays, **groups, "left_out": left_out}, notes + answer["notes"]
+    converted = {"pool": None, "arrays": arrays, **groups, "left_out": left_out}
+    return converted, notes + answer["notes"], answer["disputed"]
 
 
 def _without_clashes(entries: Entries, left_out: Sequence[str]) -> tuple[Entries, list[str]]:
