@@ -113,8 +113,8 @@ def test_a_founders_old_disk_that_is_resumed_alone_answers_nothing_old() -> None
         check_is_new_or_refused(cluster, 0)
 
 
-@pytest.mark.open_bug("KN8", raises=saltpan.RangeLost, shows="rarely")
 def test_a_healthy_pool_of_sixteen_survives_three_losses(start_pool) -> None:
+    """KN8. What was cut 6+2 while nodes were away keeps the pool degraded until it is 12+3."""
     stand_ins = start_pool(16)
     stand_ins.wait_for_health()
     home, *others = (node for node, votes in enumerate(stand_ins.counters("voter")) if not votes)
@@ -126,5 +126,7 @@ def test_a_healthy_pool_of_sixteen_survives_three_losses(start_pool) -> None:
         stand_ins.connect(others[2 + row % 3]).open("a")[row] = part
     stand_ins.up()
     wait_until(lambda: stand_ins.status()["health"] == "healthy", "the pool to be healthy")
+    # Each row has fifteen shards of 86 pages. Three losses would seldom hit one that has eight.
+    assert sum(stand_ins.status()["held_bytes"].values()) == len(values) * 15 * 86 * 4096
     stand_ins.kill(*others[2:5], wipe=True)
     assert np.array_equal(array[:], values)

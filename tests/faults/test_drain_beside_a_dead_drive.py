@@ -10,13 +10,11 @@ import subprocess
 
 import pytest
 
-import saltpan
 from standins import MIB, noise, running, wait_until
 
 EXT4_IOC_SHUTDOWN, NO_FLUSH = 0x8004587D, struct.pack("I", 2)
 
 
-@pytest.mark.open_bug("COR3", raises=saltpan.Refused)
 @pytest.mark.parametrize("case", ["drive_is_dead", "control"])
 def test_commits_go_on_after_a_drain_is_asked_for_beside_a_dead_drive(case):
     with running(6) as nodes, contextlib.ExitStack() as stack:
@@ -52,3 +50,4 @@ def test_commits_go_on_after_a_drain_is_asked_for_beside_a_dead_drive(case):
             wait_until(lambda: nodes.counters("state")[4] != "up", "the drain to begin")
         for seed in range(200):  # The writer's node hears of the drain within a heartbeat.
             array[:] = noise(seed, MIB)
+        assert nodes.counters("state")[4] == "up"

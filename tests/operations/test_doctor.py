@@ -6,7 +6,6 @@ from standins import wait_until
 from support import machines
 
 
-@pytest.mark.open_bug("ADM8")
 @pytest.mark.parametrize("host", ["127.0.1.1", "127.0.0.1"], ids=["undiallable", "control"])
 def test_doctor_fails_where_the_node_is_down(host):
     with machines(6) as cluster:

@@ -20,7 +20,6 @@ def metric(address: str, name: str) -> float:
     return sum(map(float, re.findall(rf"^saltpan_{name} (\S+)$", page, re.MULTILINE)))
 
 
-@pytest.mark.open_bug("ADM14")
 @pytest.mark.parametrize("directory_only", ["true", "false"], ids=["directory-only", "control"])
 def test_a_full_pool_raises_the_alert(directory_only):
     with machines(4, flash="128MiB") as cluster:

@@ -23,6 +23,7 @@ def test_the_slurm_files_work_under_a_real_slurm(file):
 
 # The operator's command takes effect while the hook waits for its own call of `saltpan drain`.
 _TOOLS = {
+    "squeue": "true",
     "scontrol": 'if [ "$1" = show ]; then cat facts; else echo "$@" >>updates; fi',
     "saltpan": """if [ "$1" = ping ]; then echo node 3 answers; exit; fi
 cp later facts; echo node 3 can be switched off""",
@@ -90,6 +91,13 @@ def test_the_hook_prepares_a_drain_at_once_and_completes_it_when_the_machine_is_
     assert updates == [f"update NodeName=m3 Comment=saltpan: KEEP ON: node 3 {option}"] * bool(
         option
     )
+
+
+@pytest.mark.parametrize("squeue", ["echo 17", "exit 1"], ids=["a job", "no answer"])
+def test_the_hook_completes_no_drain_unless_slurm_lists_no_job(tmp_path: Path, squeue: str) -> None:
+    tools = _TOOLS | {"saltpan": 'echo node 3 "$2"', "squeue": squeue}
+    [update] = _run_hook(tmp_path, tools, _BAD_FAN, _BAD_FAN)
+    assert update.endswith("--prepare")
 
 
 def _run_hook(tmp_path, tools, facts, later) -> list[str]:

@@ -29,6 +29,5 @@ def test_a_finished_team_job_is_completed_whichever_node_it_lost(case: str) -> N
     assert passes(f"test_first_machine[{case}]")
 
 
-@pytest.mark.open_bug("REV5", shows="often")
 def test_the_hook_does_not_complete_a_drain_under_a_suspended_job(case: str) -> None:
     assert passes(f"test_suspension[{case}]")

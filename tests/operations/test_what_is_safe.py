@@ -17,7 +17,7 @@ import saltpan
 from history import cluster as clusters
 from history.cluster import Cluster
 from standins import MIB, StandIns, noise, wait_until
-from support import machines
+from support import machines, read_once_available
 
 
 @contextlib.contextmanager
@@ -62,6 +62,16 @@ def pause_past_its_lease(stand_ins: StandIns, node: int) -> None:
     time.sleep(6)
 
 
+def disturb(stand_ins: StandIns, node: int, case: str) -> None:
+    if case == "paused":
+        pause_past_its_lease(stand_ins, node)
+    elif case != "control":
+        stand_ins.signal({"restarted": signal.SIGTERM, "crashed": signal.SIGKILL}[case], node)
+        wait_until(lambda: stand_ins.counters("state")[node] != "draining", "its lease to end")
+        time.sleep(2)
+        stand_ins.up()
+
+
 def wait_until_emptied(stand_ins: StandIns, node: int) -> None:
     def is_empty() -> bool:
         return stand_ins.status().get("held_bytes", {}).get(str(node)) == 0
@@ -77,8 +87,8 @@ def six(start_pool: Callable[..., StandIns]) -> StandIns:
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS1", shows="often")
-@pytest.mark.parametrize("case", ["paused", "control"])
+@pytest.mark.usefixtures("usual_restart_wait")
+@pytest.mark.parametrize("case", ["paused", "restarted", "crashed", "control"])
 def test_a_drain_does_not_end_under_an_open_view(six: StandIns, case: str) -> None:
     code = """
         with pool.open("a").read(pattern="random") as x:
@@ -89,28 +99,25 @@ def test_a_drain_does_not_end_under_an_open_view(six: StandIns, case: str) -> No
     six.command("drain", "--no-wait", 5)
     wait_until_emptied(six, 5)
     wait_until(lambda: six.counters("dependants")[5], "the drain to name the program")
-    if case == "paused":
-        pause_past_its_lease(six, 5)
+    disturb(six, 5, case)
     time.sleep(3)
     assert "can be switched off" not in six.command("drain", "--no-wait", 5).stdout
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS8", shows="often")
-@pytest.mark.parametrize("case", ["paused", "control"])
+@pytest.mark.usefixtures("usual_restart_wait")
+@pytest.mark.parametrize("case", ["paused", "restarted", "control"])
 def test_a_prepared_drain_never_ends_by_itself(six: StandIns, case: str) -> None:
     array = six.connect(5).open("a")
     six.command("drain", "--prepare", 5)
     wait_until_emptied(six, 5)
-    if case == "paused":
-        pause_past_its_lease(six, 5)
+    disturb(six, 5, case)
     time.sleep(3)
     assert six.counters("state")[5] == "draining"
     array[0] = 1
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS4")
 @pytest.mark.parametrize("case", ["prepared", "control"])
 def test_a_prepared_drain_that_has_moved_all_is_not_called_stalled(
     six: StandIns, case: str
@@ -122,7 +129,6 @@ def test_a_prepared_drain_that_has_moved_all_is_not_called_stalled(
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS7", shows="often")
 @pytest.mark.parametrize("case", ["prepared", "control"])
 def test_status_tells_of_a_pool_that_has_only_four_votes(start_pool, case: str) -> None:
     stand_ins = start_pool(5)
@@ -134,8 +140,42 @@ def test_status_tells_of_a_pool_that_has_only_four_votes(start_pool, case: str) 
     assert len(those(told, "voter")) == 5 or any("voter" in note for note in told["notes"])
 
 
+def test_a_drained_node_cannot_be_switched_off_under_a_later_reader(six: StandIns) -> None:
+    six.command("drain", 5)
+    with six.connect(5).open("a").read():
+        assert "waiting for 1 program" in six.command("drain", "--no-wait", 5).stdout
+        assert "can be switched off" in six.command("drain", "--force", 5).stdout
+
+
+def test_a_prepared_node_keeps_a_vote_that_nobody_can_take(start_pool) -> None:
+    stand_ins = start_pool(5)
+    stand_ins.connect().create("a", 8, "u1")[:] = 7
+    stand_ins.command("drain", "--prepare", 4)
+    assert not clusters.wait_until(lambda: stand_ins.total("voter") == 4, 3)
+    stand_ins.kill(0, 1)
+    assert read_once_available(stand_ins.dir, 2, "a").tolist() == [7] * 8
+
+
+def test_a_dead_voter_is_retired_although_nobody_can_take_its_vote(start_pool) -> None:
+    stand_ins = start_pool(5)
+    stand_ins.kill(4)
+    stand_ins.command("drain", "--no-wait", 4)
+    wait_until(lambda: stand_ins.counters("state")[4] == "drained", "the drain to end")
+
+
+def test_commits_go_on_if_a_third_domain_is_lost_during_a_drain() -> None:
+    with site(6, lambda node: {"domain": "aabbcd"[node]}) as cluster:
+        array = saltpan.connect(cluster.dir, node=0).open("a")
+        assert cluster.run(0, "drain", "--prepare", 4)[0] == 0
+        wait_until(lambda: status(cluster)["health"] == "healthy", "the votes to settle")
+        cluster.kill(5)
+        wait_until(lambda: those(status(cluster), "state", "down"), "its lease to end")
+        array[:] = noise(1, 8 * MIB)
+        cluster.kill(2)
+        assert np.array_equal(read_once_available(cluster.dir, 3, "a"), noise(1, 8 * MIB))
+
+
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS2", shows="often")
 @pytest.mark.parametrize("case", ["voter down", "control"])
 def test_a_drain_ends_while_a_directory_only_node_is_down(case: str) -> None:
     with site(9, lambda node: {"directory_only": node < 5}) as cluster:
@@ -148,7 +188,6 @@ def test_a_drain_ends_while_a_directory_only_node_is_down(case: str) -> None:
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS3")
 @pytest.mark.parametrize("host", ["127.0.0.1", "127.0.0.2"], ids=["same address", "control"])
 def test_a_new_node_does_not_answer_for_a_dead_one(host: str) -> None:
     with site(5) as cluster:
@@ -162,7 +201,6 @@ def test_a_new_node_does_not_answer_for_a_dead_one(host: str) -> None:
         assert ends(cluster.launch(0, "drain", 4), 80)
 
 
-@pytest.mark.open_bug("OPS5", shows="often")
 @pytest.mark.parametrize("case", ["at once", "control"])
 def test_a_healthy_pool_has_no_majority_of_its_votes_in_one_rack(case: str) -> None:
     with site(9, lambda node: {"domain": f"rack-{node % 3}", "memory": "512MiB"}) as cluster:
@@ -197,7 +235,6 @@ def test_a_healthy_pool_has_no_majority_of_its_votes_in_one_rack(case: str) -> N
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("OPS6", shows="often")
 @pytest.mark.parametrize("cuts", [20, 1], ids=["at once", "control"])
 def test_a_confirmed_move_survives_a_power_cut(cuts: int) -> None:
     with site(5) as cluster:
@@ -214,7 +251,6 @@ def test_a_confirmed_move_survives_a_power_cut(cuts: int) -> None:
             assert clusters.wait_until(cluster.is_protected, 45), status(cluster)["problems"]
 
 
-@pytest.mark.open_bug("OPS9", shows="often")
 @pytest.mark.parametrize("case", ["another is down", "control"])
 def test_the_drain_of_a_third_domains_last_node_is_turned_down(case: str) -> None:
     with site(6, lambda node: {"domain": "CCCCAB"[node]}) as cluster:
@@ -247,7 +283,6 @@ def test_a_first_drive_can_be_put_back(case: str) -> None:
         assert starts_with(first, second) or starts_with(second, first)
 
 
-@pytest.mark.open_bug("STR3")
 @pytest.mark.parametrize("lost", [np.s_[:, :100], np.s_[:500]], ids=["tile", "control"])
 def test_status_names_every_array_that_has_lost_bytes(start_pool, lost: Any) -> None:
     stand_ins = start_pool(6)

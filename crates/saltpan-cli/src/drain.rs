@@ -7,13 +7,13 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressStyle};
 use saltpan_proto::directory::{DrainMode, NodeState};
-use saltpan_proto::status::Dependant;
-use saltpan_proto::{MAX_DRAIN_FILL_PERCENT, NodeId, Size, TOLERATED_LOSSES};
+use saltpan_proto::safety::DrainWait;
+use saltpan_proto::status::{DirectoryStatus, NO_DRIVE};
+use saltpan_proto::{MAX_DRAIN_FILL_PERCENT, NodeId, TOLERATED_LOSSES};
 
-use crate::accounts::user_name;
-use crate::status::{self, Report};
+use crate::status::{self, Node, Report};
 use crate::target::Target;
-use crate::words::{count, node_id};
+use crate::words::node_id;
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
 /// Where there is no terminal for a bar, as in a scheduler's log, a line is written this often.
@@ -23,7 +23,6 @@ const NO_PROGRESS_TIMEOUT: Duration = Duration::from_secs(60);
 /// One for each full copy.
 const MIN_DOMAINS: usize = TOLERATED_LOSSES as usize + 1;
 const DRAINED: &str = "is drained, and can be switched off";
-const MAX_PROGRAMS_NAMED: usize = 4;
 
 #[derive(Args)]
 pub struct DrainArgs {
@@ -63,7 +62,7 @@ pub fn run(target: &Target, args: &DrainArgs) -> Result<()> {
 
 enum Progress {
     Done,
-    /// `is_progress` unless it has waited for copies to move, and none has.
+    /// `is_progress` unless it has waited for copies or votes to move, and none has.
     Waiting {
         held_bytes: u64,
         what: String,
@@ -165,7 +164,8 @@ fn confirmed_progress(
     let process = |report: &Report| report.node(id).filter(|node| node.has_joined())?.pid;
     let second = process(report).and_then(|pid| look().ok().filter(|it| process(it) == Some(pid)));
     let ask_again = || {
-        target.connect()?.drain(id, DrainMode::Wait)?;
+        let is_forced = report.directory.as_ref().is_some_and(|it| it.safety.forced.contains(&id));
+        target.connect()?.drain(id, if is_forced { DrainMode::Force } else { DrainMode::Wait })?;
         look()
     };
     match second.map_or_else(ask_again, Ok) {
@@ -181,64 +181,52 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
     let node =
         report.node(id).with_context(|| format!("there is no node {id}; see `saltpan status`"))?;
     let held_bytes = directory.held_bytes.get(&id).copied().unwrap_or(0);
-    let locks = directory.locks.iter().filter(|lock| lock.txn.node == id).count();
-    let what = match node.state {
-        NodeState::Up => {
+    // A node that is drained still lets reads begin.
+    let has_readers = !directory.safety.forced.contains(&id) && !node.dependants.is_empty();
+    let wait =
+        directory.safety.drains.get(&id).copied().or(has_readers.then_some(DrainWait::Programs));
+    let has_moved = held_bytes < last_held_bytes;
+    let (what, is_progress) = match (node.state, wait) {
+        (NodeState::Up, _) => {
             bail!("the drain of node {id} was called off; run this again to restart it")
         }
-        NodeState::Down if held_bytes > 0 && directory.lost_bytes > 0 => {
+        (NodeState::Down, _) if held_bytes > 0 && directory.lost_bytes > 0 => {
             let keepers = directory.lost_versions.first().map_or(String::new(), |old| {
                 format!(", such as those of {:?} in {}", old.array, old.held_by.join(", "))
             });
             let why = format!("it is down, and may hold the last copy of lost bytes{keepers}");
             return Ok(Progress::Stuck(why));
         }
-        NodeState::Drained if !node.voter && report.voters() >= report.voters_wanted() => {
-            return Ok(Progress::Done);
-        }
-        NodeState::Drained => "its vote is moving to another node".into(),
-        _ if held_bytes > 0 => match lack_of_room(report, directory.held_bytes.values().sum()) {
-            Some(why) if held_bytes >= last_held_bytes => return Ok(Progress::Stuck(why)),
-            _ => format!("{} left to move", Size(held_bytes)),
+        (_, Some(wait @ DrainWait::Data)) => match lack_of_room(report, directory) {
+            Some(why) if !has_moved => return Ok(Progress::Stuck(why)),
+            _ => (report.describe_wait(id, wait), has_moved),
         },
-        NodeState::Joining => {
-            let what = "it has started, and has not joined the pool yet".into();
-            return Ok(Progress::Waiting { held_bytes, what, is_progress: last_held_bytes > 0 });
+        (NodeState::Joining, _) => {
+            ("it has started, and has not joined the pool yet".into(), has_moved)
         }
-        _ if !node.dependants.is_empty() => waiting_for_programs(report, id, &node.dependants),
-        _ => {
-            let locks = count(locks, "lock");
-            let is_down = report.nodes.iter().any(|it| it.state == NodeState::Down);
-            let silent = if is_down { " (a silent node's are kept for five minutes)" } else { "" };
-            format!(
-                "waiting for its open transactions ({locks}), and for others' to move their writes{silent}"
-            )
+        (_, Some(wait @ (DrainWait::Vote | DrainWait::Operator))) => {
+            (report.describe_wait(id, wait), has_moved)
         }
+        // These end with a program, or when the leader gives a silent node up.
+        (_, Some(wait)) => (report.describe_wait(id, wait), true),
+        (NodeState::Drained, None) if !node.voter => match report.unsettled_votes() {
+            Some(why) => (why, has_moved),
+            None => return Ok(Progress::Done),
+        },
+        (_, None) => (report.describe_wait(id, DrainWait::Vote), has_moved),
     };
-    let is_progress = held_bytes == 0 || held_bytes < last_held_bytes;
     Ok(Progress::Waiting { held_bytes, what, is_progress })
 }
 
-fn waiting_for_programs(report: &Report, id: NodeId, programs: &[Dependant]) -> String {
-    let describe = |&Dependant { uid, pid, transactions, spills, is_rank }: &Dependant| {
-        let needs = [
-            is_rank.then(|| "its team's present step".into()),
-            (transactions > 0).then(|| "open transactions or kept views".into()),
-            (spills > 0).then(|| count(spills as usize, "spilled array")),
-        ];
-        let [job, command] = report.job_of(id, pid);
-        let needs = Vec::from_iter(needs.into_iter().flatten()).join(", ");
-        format!("process {pid} of {}, {command:?} in job {job:?} ({needs})", user_name(uid))
-    };
-    let named = Vec::from_iter(programs.iter().take(MAX_PROGRAMS_NAMED).map(describe)).join("; ");
-    let more = if programs.len() > MAX_PROGRAMS_NAMED { "; ..." } else { "" };
-    let all = count(programs.len(), "program");
-    format!("waiting for {all}, unless you add --force: {named}{more}")
-}
-
 /// Why copies may have nowhere to go: since the drain began, other nodes may have died or filled up.
-fn lack_of_room(report: &Report, pool_bytes: u64) -> Option<String> {
-    let up = || report.nodes.iter().filter(|node| node.state == NodeState::Up);
+fn lack_of_room(report: &Report, directory: &DirectoryStatus) -> Option<String> {
+    let takes_shards = |node: &&Node| {
+        node.state == NodeState::Up
+            && node.counter("directory_only") == 0
+            && node.counter(NO_DRIVE) == 0
+    };
+    let up = || report.nodes.iter().filter(takes_shards);
+    let pool_bytes: u64 = directory.held_bytes.values().sum();
     let domains: BTreeSet<_> = up().map(|node| &node.domain).collect();
     let offered: u128 = up().map(|node| u128::from(node.counter("flash_capacity_bytes"))).sum();
     if domains.len() < MIN_DOMAINS {
@@ -250,7 +238,7 @@ fn lack_of_room(report: &Report, pool_bytes: u64) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use saltpan_proto::status::{DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
+    use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
 
     use super::*;
 
@@ -266,7 +254,9 @@ mod tests {
             report: Some(NodeReport { counters: counters.clone().into(), ..Default::default() }),
         });
         let held_bytes = (0..=others_up).map(|id| (NodeId(id), 100)).collect();
-        let directory = Ok(DirectoryStatus { held_bytes, ..Default::default() });
+        let mut directory = DirectoryStatus { held_bytes, ..Default::default() };
+        directory.safety.drains.insert(NodeId(0), DrainWait::Data);
+        let directory = Ok(directory);
         let report = Report::new(PoolStatus { directory, nodes: nodes.collect() }, []);
         progress(&report, NodeId(0), last_held_bytes)
     }

@@ -23,7 +23,8 @@ use crate::shared::Shared;
 use crate::store::StoreError;
 use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
 use crate::{
-    Config, DuplicateNode, Role, accept, duplicates, renumbering, resume, supervisor, watermark,
+    Config, DuplicateNode, Role, accept, duplicates, moves, renumbering, resume, supervisor,
+    watermark,
 };
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
@@ -239,6 +240,12 @@ impl Control {
             ))),
             _ => Ok(()),
         }
+    }
+
+    /// Returns once the addresses that are on record now would outlast a power cut.
+    pub async fn save_addresses(&self, within: Duration) -> Result<()> {
+        self.ask(Query::Membership, Freshness::Newest, within).await?;
+        moves::save_on_voters(&self.shared, within).await
     }
 
     /// The members that have lately called from other addresses than those on record.

@@ -27,6 +27,7 @@ mod inbox;
 mod lineage;
 mod match_indexes;
 mod misplaced;
+mod moves;
 mod operator;
 mod pool_view;
 mod position;

@@ -3,9 +3,12 @@
 //! A node first becomes a learner, then catches up, then takes a voter's place in one joint change,
 //! so the directory never has fewer voters on the way than before or after.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::directory::{Membership, NodeState};
+use saltpan_directory::Directory;
+use saltpan_proto::directory::{DrainMode, Membership, NodeState};
+use saltpan_proto::safety::Safety;
 use saltpan_proto::{NodeId, VOTERS};
 
 use crate::voter_set::VoterSet;
@@ -43,6 +46,34 @@ impl Step {
         }
         voter_set
     }
+}
+
+/// The membership by which votes are given out. A node that is drained while it is away counts as
+/// draining, or it would keep its vote for want of a successor, and its drain would never end.
+pub(crate) fn electorate(directory: &Directory) -> Cow<'_, Membership> {
+    let mut membership = Cow::Borrowed(directory.membership());
+    for node in directory.retiring() {
+        membership.to_mut().members.entry(node).and_modify(|it| it.state = NodeState::Draining);
+    }
+    membership
+}
+
+/// Says who votes, and who should. A node that is passed over for now because it has been silent is
+/// still wanted, so the votes do not look settled while they are crowded into the other domains.
+pub(crate) fn report_votes(
+    leader: NodeId,
+    voter_set: &VoterSet,
+    directory: &Directory,
+    safety: &mut Safety,
+) {
+    let membership = &*electorate(directory);
+    let is_down =
+        |node: &NodeId| membership.members.get(node).is_some_and(|it| it.state == NodeState::Down);
+    let (lost, caught_up) = (&voter_set.all_voters().filter(is_down).collect(), &BTreeMap::new());
+    safety.wanted_voters = Observation { leader, voter_set, membership, lost, caught_up }.wanted();
+    // During a joint change, only a vote in both groups can be counted on.
+    let counts = |node: &NodeId| voter_set.groups().all(|group| group.contains(node));
+    safety.voters = voter_set.all_voters().filter(counts).collect();
 }
 
 /// What the leader sees.
@@ -124,7 +155,8 @@ impl Observation<'_> {
     }
 
     /// Promotes the learners that are ready. A voter that is not wanted stays until another
-    /// replaces it, since it may come back; but one that drains goes if nobody is on the way.
+    /// replaces it, since it may come back; but one that drains goes if nobody is on the way, unless its
+    /// drain is only prepared.
     fn next_voters(&self, wanted: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let mut voters = self.voter_set.voters.clone();
         voters.extend(self.voter_set.learners().filter(|node| self.caught_up.contains_key(node)));
@@ -133,7 +165,9 @@ impl Observation<'_> {
         unwanted.retain(|&node| node != self.leader);
         unwanted.sort_by_key(|&node| (!self.lost.contains(&node), !self.is_leaving(node)));
         if complete {
-            voters.retain(|&node| node == self.leader || !self.is_leaving(node));
+            voters.retain(|&node| {
+                node == self.leader || !self.is_leaving(node) || self.is_prepared(node)
+            });
         }
         // A leader that is on its way out still counts as a voter, so a learner may have to wait.
         for node in unwanted.into_iter().chain(self.voter_set.learners()) {
@@ -147,6 +181,11 @@ impl Observation<'_> {
     fn is_leaving(&self, node: NodeId) -> bool {
         let state = self.membership.members.get(&node).map(|member| member.state);
         matches!(state, Some(NodeState::Draining | NodeState::Drained))
+    }
+
+    fn is_prepared(&self, node: NodeId) -> bool {
+        self.membership.members.get(&node).is_some_and(|it| it.state == NodeState::Draining)
+            && self.membership.drain_mode(node) == DrainMode::Prepare
     }
 
     fn is_directory_only(&self, node: NodeId) -> bool {

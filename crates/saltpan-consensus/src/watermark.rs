@@ -192,10 +192,19 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
 
 /// Has [`keep`] save at once a commit that the node knows of, and says when it is synced.
 pub(crate) async fn flush(shared: &Shared, committed: Position) -> Reply {
+    flush_until(shared, || *shared.saved.lock() >= committed).await
+}
+
+/// Likewise for a membership, which the node may have yet to learn.
+pub(crate) async fn flush_membership(shared: &Shared, changed: Version) -> Reply {
+    flush_until(shared, || *shared.saved_membership.lock() >= changed).await
+}
+
+async fn flush_until(shared: &Shared, is_saved: impl Fn() -> bool) -> Reply {
     shared.news.notify_one();
     loop {
         let changed = shared.saved_changed.notified();
-        if *shared.saved.lock() >= committed {
+        if is_saved() {
             return Reply::Saved { by: shared.config.node };
         }
         if timeout(LONGEST_WAIT, changed).await.is_err() {

@@ -114,6 +114,8 @@ pub(crate) enum Call {
         node: NodeId,
         term: u64,
     },
+    /// Answered with `Saved` once this version of the membership, or a later one, is synced.
+    SaveMembership(Version),
 }
 
 /// The asker will use the answer only if these nodes, at these addresses, are still in this term.

@@ -572,7 +572,8 @@ impl Engine {
         }
         check_address(&address)?;
         self.0.control.check_move(node, &address, DIRECTORY_TIMEOUT).await?;
-        self.change_member(Command::Maintenance(Maintenance::Move { node, address })).await
+        self.change_member(Command::Maintenance(Maintenance::Move { node, address })).await?;
+        self.0.control.save_addresses(DIRECTORY_TIMEOUT).await
     }
 
     /// These commands have no id to ask about, but can be given twice.

@@ -188,8 +188,10 @@ impl Node {
     /// The programs that a drain waits for, if this node is draining in `membership`.
     pub fn dependants(&self, membership: &Membership) -> Vec<Dependant> {
         let own = membership.members.get(&self.config.node);
-        let is_draining = own.is_some_and(|it| it.state == NodeState::Draining);
-        self.programs.get().filter(|_| is_draining).map_or(Vec::new(), |it| it.dependants())
+        // Reads may still begin on a node that is drained.
+        let is_leaving =
+            own.is_some_and(|it| matches!(it.state, NodeState::Draining | NodeState::Drained));
+        self.programs.get().filter(|_| is_leaving).map_or(Vec::new(), |it| it.dependants())
     }
 
     /// Asks the directory, as of now.

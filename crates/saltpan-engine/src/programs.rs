@@ -9,6 +9,8 @@ pub trait Programs: Send + Sync {
     fn busiest(&self) -> Vec<ProgramStatus>;
     /// Those that would be harmed if it were switched off.
     fn dependants(&self) -> Vec<Dependant>;
+    /// Whether there are any. Every heartbeat asks.
+    fn has_dependants(&self) -> bool;
     /// Which job each belongs to.
     fn processes(&self) -> Vec<JobProcesses>;
     /// This node's part of some jobs.

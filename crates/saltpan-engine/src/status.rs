@@ -11,7 +11,7 @@ use saltpan_proto::codec;
 use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_FRAME_BYTES;
-use saltpan_proto::status::{NodeReport, NodeStatus, PoolStatus};
+use saltpan_proto::status::{NO_DRIVE, NodeReport, NodeStatus, PoolStatus};
 use tokio::time::{Instant, timeout};
 
 use crate::calls::unexpected;
@@ -20,7 +20,7 @@ use crate::shards::peer;
 
 /// Status is asked for when things are broken, so it never waits long.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
-const REPORT_WITHIN: Duration = Duration::from_secs(1);
+pub(crate) const REPORT_WITHIN: Duration = Duration::from_secs(1);
 /// All reports together must fit one answer to a program, beside the directory's status.
 const REPORTS_BYTES: usize = MAX_FRAME_BYTES / 4 * 3;
 const MAX_AGES: usize = 256;
@@ -94,6 +94,7 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
     let mut counters = node.host.metrics().read();
     counters.insert("flash_used_bytes".into(), node.store.used_bytes());
     counters.insert("flash_capacity_bytes".into(), node.offered_flash_bytes());
+    counters.insert(NO_DRIVE.into(), node.store.has_no_drive().into());
     counters.insert("directory_only".into(), node.config.is_directory_only.into());
     let membership = node.roster.membership();
     let up = membership.members.values().filter(|member| member.state == NodeState::Up);

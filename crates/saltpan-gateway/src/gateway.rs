@@ -45,7 +45,7 @@ impl Gateway {
         let tiers = Tiers::start(&engine, &blocks, &config)?;
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
-        let sessions = Arc::default();
+        let sessions = Arc::new(Sessions::new(restart.handed_over()));
         let jobs = Jobs::start(&engine, &programs, &sessions, config.memory_bytes);
         let inheritable = Inheritable::default();
         Ok(Self {

@@ -170,6 +170,10 @@ impl saltpan_engine::Programs for Source {
         self.2.dependants()
     }
 
+    fn has_dependants(&self) -> bool {
+        self.2.needs().next().is_some()
+    }
+
     fn processes(&self) -> Vec<JobProcesses> {
         let Some(jobs) = self.1.upgrade() else { return Vec::new() };
         let (state, mut by_user) = (jobs.state.lock(), BTreeMap::<_, BTreeMap<_, Vec<_>>>::new());

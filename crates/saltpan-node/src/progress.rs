@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::Version;
-use saltpan_proto::directory::{Answer, NodeState, Query};
+use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::safety::DrainWait;
 use saltpan_runtime::Metrics;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -31,13 +32,10 @@ pub async fn watch(control: Control, metrics: Metrics) {
 }
 
 async fn bytes_left(control: &Control) -> Option<[u64; 2]> {
-    let ask = |query| control.ask(query, Freshness::AtLeast(Version(0)), LOOK_EVERY);
-    let (Ok(Answer::Membership(pool)), Ok(Answer::Status(status))) =
-        (ask(Query::Membership).await, ask(Query::Status).await)
-    else {
-        return None;
-    };
-    let draining = pool.members.iter().filter(|(_, it)| it.state == NodeState::Draining);
+    let asked = control.ask(Query::Status, Freshness::AtLeast(Version(0)), LOOK_EVERY);
+    let Ok(Answer::Status(status)) = asked.await else { return None };
+    // A prepared drain that has moved everything has no work left, and so cannot stall.
+    let draining = status.safety.drains.iter().filter(|&(_, &wait)| wait != DrainWait::Operator);
     // A node that holds nothing may still be waiting for its open transactions.
     let held = draining.map(|(id, _)| status.held_bytes.get(id).copied().unwrap_or(0).max(1));
     // Repair that waits for a reboot has not begun, and so cannot stall.

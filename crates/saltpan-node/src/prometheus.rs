@@ -31,6 +31,7 @@ pub struct Sources {
     pub metrics: Metrics,
     pub control: Control,
     pub store: ShardStore,
+    pub is_directory_only: bool,
 }
 
 /// Where the page is served. Any user can take a port while the node is down, so one that is in use
@@ -102,7 +103,8 @@ impl Sources {
         let mut metrics = self.metrics.read();
         metrics.remove("wear_since_s");
         metrics.insert("flash_used_bytes".into(), self.store.used_bytes());
-        metrics.insert("flash_capacity_bytes".into(), self.store.capacity_bytes());
+        let capacity_bytes = if self.is_directory_only { 0 } else { self.store.capacity_bytes() };
+        metrics.insert("flash_capacity_bytes".into(), capacity_bytes);
         // Prometheus sees no increase in a series that first appears with its first event.
         for name in ["damaged_shards", "flash_files_lost", "flash_read_errors"] {
             metrics.entry(name.into()).or_default();

@@ -16,6 +16,7 @@ pub mod planted;
 pub mod preload;
 pub mod recovery;
 mod revision;
+pub mod safety;
 mod selection;
 mod series;
 pub mod share;

@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::directory::NodeState;
 pub use crate::job::Counters;
 use crate::job::JobProcesses;
+use crate::safety::Safety;
 use crate::share::{Limit, Payer};
 use crate::{NodeId, TxnId, Version};
+
+/// The counter of a [`NodeReport`] that is 1 if all of its drives have failed.
+pub const NO_DRIVE: &str = "flash_has_no_drive";
 
 /// The whole pool, as one node can see it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +129,12 @@ pub struct DirectoryStatus {
     pub lost_bytes: u64,
     /// Those of the newest versions, by array name.
     pub lost: Vec<(String, Range<u64>)>,
+    /// Whether there are more such ranges than are listed.
+    pub lost_is_cut_short: bool,
+    /// How many bytes the newest version of each array has lost.
+    pub lost_arrays: Vec<(String, u64)>,
+    /// How many such arrays there are, listed or not.
+    pub lost_array_count: u64,
     /// The older versions that have lost bytes, and are still kept.
     pub lost_versions: Vec<LostVersion>,
     /// The members that a starting pool still expects.
@@ -145,6 +155,8 @@ pub struct DirectoryStatus {
     pub old_versions: Vec<OldVersion>,
     /// What each user is charged for. This list is never cut short.
     pub users: BTreeMap<u32, UserStatus>,
+    /// What it is safe to switch off.
+    pub safety: Safety,
 }
 
 /// What one user makes the pool hold.

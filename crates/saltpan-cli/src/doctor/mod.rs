@@ -63,6 +63,9 @@ pub fn run(target: &Target, config: Option<&Path>) -> Result<()> {
             (None, Some(node)) => status::gather_at(&node.socket),
             _ => status::gather(stand_ins.as_ref()),
         };
+        if let (None, Some(node), Ok(report)) = (&stand_ins, nodes.first(), &report) {
+            findings.extend(node::service(node, report).map(|finding| ("service", finding)));
+        }
         findings.extend(pool(report).into_iter().map(|finding| ("pool", finding)));
     }
     print(&findings)?;

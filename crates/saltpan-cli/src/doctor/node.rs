@@ -8,10 +8,13 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use saltpan_client::Pool;
 use saltpan_node::Config;
 use saltpan_proto::Size;
+use saltpan_proto::directory::NodeState;
 
 use super::Finding::{self, Broken, Good, Warning};
+use crate::status::Report;
 use crate::words::count;
 
 const USUAL_UNIT: &str = "/etc/systemd/system/saltpan.service";
@@ -97,6 +100,15 @@ pub fn memory(nodes: &[Config], budget: Size, stand_ins: bool) -> Finding {
     } else {
         Good(format!("a budget of {budget}, of the machine's {installed}"))
     }
+}
+
+/// A node that is down only degrades the pool, but no program can run on its own machine.
+pub fn service(node: &Config, report: &Report) -> Option<Finding> {
+    if let Err(why) = Pool::connect_socket(&node.socket).and_then(|pool| pool.check_diallable()) {
+        return Some(Broken(why.to_string()));
+    }
+    let is_down = report.node(node.id).is_some_and(|it| it.state == NodeState::Down);
+    is_down.then(|| Broken(format!("the pool counts node {} as down; see its log", node.id)))
 }
 
 /// Shakes hands with each seed, as the node would.

@@ -123,12 +123,9 @@ fn lack(report: &Report, awaited: &[NodeId], only: Option<NodeId>) -> Option<Str
         report.nodes.iter().filter(|node| only.is_none() && node.state == NodeState::Joining);
     match awaited.iter().find(|id| !is_settled(id)).or(joining.map(|node| &node.id).next()) {
         Some(id) => Some(format!("node {id} has not joined")),
-        None if report.voters() < report.voters_wanted() => {
-            Some(format!("only {} of {} voters answer", report.voters(), report.voters_wanted()))
-        }
-        None => {
+        None => report.unsettled_votes().or_else(|| {
             behind_on_members(report).map(|id| format!("node {id} does not know all the others"))
-        }
+        }),
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::NodeState;
+use saltpan_proto::safety::DrainWait;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{NodeId, Size};
 
@@ -15,10 +16,14 @@ impl Report {
     pub(super) fn diagnosed(mut self) -> Self {
         self.diagnose_absences();
         self.diagnose_directory();
+        self.diagnose_drains();
+        self.diagnose_votes();
         self.diagnose_addresses();
         self.diagnose_nodes();
-        let stores =
-            |it: &&Node| it.state != NodeState::Drained && it.counter("directory_only") == 0;
+        let stores = |it: &&Node| {
+            !matches!(it.state, NodeState::Draining | NodeState::Drained)
+                && it.counter("directory_only") == 0
+        };
         let members = self.nodes.iter().filter(stores).count();
         self.notes.extend(small_pool_cost(members));
         let limits = self.limits_reached();
@@ -119,19 +124,60 @@ impl Report {
                 Size(directory.under_protected_bytes)
             ));
         }
-        match self.drain {
-            Some(drain) if drain.is_stalled => self.problems.push(format!(
-                "the drain {drain}: `saltpan drain --no-wait` on that node's number says what it waits for"
-            )),
-            drain => self.notes.extend(drain.map(|drain| format!("the drain {drain}"))),
-        }
-        if self.voters() < self.voters_wanted() {
+        if let bytes @ 1.. = directory.safety.lacking_third_parity_bytes {
             self.problems.push(format!(
-                "{} of {} voters answer: stop no node until the others are replaced",
-                self.voters(),
-                self.voters_wanted()
+                "{} of large extents would survive two more losses, but not yet three: they get their \
+                 third parity in the background; if it lasts, start the nodes that are down, or free flash",
+                Size(bytes)
             ));
         }
+        if directory.lost_is_cut_short {
+            self.notes.push(format!(
+                "the list of lost ranges is cut short; it is followed by the totals of {} of the {} \
+                 found to have lost bytes",
+                directory.lost_arrays.len(),
+                count(directory.lost_array_count as usize, "array")
+            ));
+        }
+    }
+
+    fn diagnose_drains(&mut self) {
+        let (Some(directory), Some(drain)) = (&self.directory, self.drain) else { return };
+        let drains = directory.safety.drains.iter().map(|(&id, &wait)| (id, wait));
+        let (prepared, working): (Vec<_>, Vec<_>) =
+            drains.partition(|&(_, wait)| wait == DrainWait::Operator);
+        let describe = |&(id, wait): &_| format!("node {id}: {}", self.describe_wait(id, wait));
+        let mut notes = Vec::from_iter(prepared.iter().map(describe));
+        match &working[..] {
+            [] => {}
+            [first, ..] if drain.is_stalled => {
+                let problem = format!("the drain {drain}; {}", describe(first));
+                self.problems.push(problem);
+            }
+            _ => notes.push(format!("the drain {drain}")),
+        }
+        self.notes.extend(notes);
+    }
+
+    fn diagnose_votes(&mut self) {
+        if let Some(why) = self.unsettled_votes() {
+            return self.problems.push(format!("{why}: stop no node until the votes have settled"));
+        }
+        let Some(directory) = &self.directory else { return };
+        let staying = self.nodes.iter().filter(|it| it.state != NodeState::Drained);
+        let mut votes = BTreeMap::from_iter(staying.map(|it| (&it.domain, 0)));
+        let voters = &directory.safety.voters;
+        for node in self.nodes.iter().filter(|it| voters.contains(&it.id)) {
+            *votes.entry(&node.domain).or_default() += 1;
+        }
+        let vital =
+            votes.iter().filter(|&(_, &it)| votes.len() > 1 && it > 1 && 2 * it >= voters.len());
+        self.notes.extend(vital.map(|(domain, own)| {
+            format!(
+                "failure domain {domain:?} has {own} of the {} votes, so stopping it stops the pool",
+                voters.len()
+            )
+        }));
     }
 
     /// A caller whose node answers is a clone, and stops by itself.
@@ -153,6 +199,9 @@ impl Report {
     fn diagnose_nodes(&mut self) {
         let undiallable = BTreeSet::from_iter(self.nodes.iter().flat_map(|it| &it.undiallable));
         let is_blocked = |node: &Node| !node.state.serves() && undiallable.contains(&node.id);
+        let in_use =
+            BTreeSet::from_iter(self.nodes.iter().filter(|it| it.answering).map(|it| &it.address));
+        let is_replaced = |node: &Node| !node.answering && in_use.contains(&node.address);
         let mut complain = |affected: &dyn Fn(&Node) -> bool, what: &str| {
             let ids = Vec::from_iter(self.nodes.iter().filter(|it| affected(it)).map(|it| it.id));
             if !ids.is_empty() {
@@ -168,7 +217,11 @@ impl Report {
             "still joining: give them a moment",
         );
         complain(
-            &|node| node.state == NodeState::Down && !is_blocked(node),
+            &|node| node.state == NodeState::Down && is_replaced(node),
+            "down, and another node has taken the address: retire with `saltpan drain`, or record a new one with `saltpan move-node`",
+        );
+        complain(
+            &|node| node.state == NodeState::Down && !is_blocked(node) && !is_replaced(node),
             "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
         );
         complain(

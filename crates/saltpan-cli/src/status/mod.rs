@@ -1,6 +1,7 @@
 //! `saltpan status`.
 
 mod diagnosis;
+mod drains;
 mod progress;
 mod report;
 mod text;

@@ -9,11 +9,11 @@ use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::status::{
     Counters, Dependant, DirectoryStatus, NodeStatus, PoolStatus, ProgramStatus,
 };
-use saltpan_proto::{NodeId, TxnId, VOTERS};
+use saltpan_proto::{NodeId, TxnId};
 use serde::{Serialize, Serializer};
 
 use super::progress::Progress;
-use crate::words::duration;
+use crate::words::{duration, list};
 
 /// Every node has these, as zeros if it does not answer.
 const PROMISED_COUNTERS: [&str; 6] = [
@@ -218,9 +218,9 @@ impl Report {
         if let Some((repair, directory)) = repair.as_mut().zip(directory.as_ref()) {
             repair.waits_s = directory.repair_waits_s;
         }
-        let draining = nodes.iter().filter(|node| node.state == NodeState::Draining);
-        let held =
-            draining.filter_map(|node| directory.as_ref()?.held_bytes.get(&node.id).copied());
+        let held = directory.iter().flat_map(|directory| {
+            directory.safety.drains.keys().filter_map(|id| directory.held_bytes.get(id).copied())
+        });
         let drain =
             held.reduce(|a, b| a + b).map(|left_bytes| Progress::of(leader, "drain", left_bytes));
         let (health, notes) = (Health::Unavailable, Vec::new());
@@ -252,9 +252,18 @@ impl Report {
         self.nodes.iter().filter(|node| node.voter).count()
     }
 
-    /// How many voters the nodes that are in service can supply.
-    pub fn voters_wanted(&self) -> usize {
-        self.nodes.iter().filter(|node| node.state == NodeState::Up).count().min(VOTERS)
+    /// What is wrong with the votes, until every node that the leader wants as a voter says that it is one.
+    pub fn unsettled_votes(&self) -> Option<String> {
+        let safety = &self.directory.as_ref()?.safety;
+        let wanted = safety.wanted_voters.iter().filter_map(|&id| self.node(id));
+        let wanted = Vec::from_iter(wanted.filter(|node| node.state == NodeState::Up));
+        let missing = wanted.iter().filter(|it| !(it.voter && safety.voters.contains(&it.id)));
+        let missing = Vec::from_iter(missing.map(|node| node.id));
+        if self.voters() < wanted.len() {
+            return Some(format!("{} of {} voters answer", self.voters(), wanted.len()));
+        }
+        (!missing.is_empty())
+            .then(|| format!("votes are still moving to {}", list("node", &missing)))
     }
 }
 

@@ -57,16 +57,19 @@ fn node_row(node: &Node) -> Vec<String> {
 }
 
 fn print_ranges(directory: &DirectoryStatus) -> io::Result<()> {
+    let row = |(array, bytes): &(String, u64)| vec![array.clone(), Size(*bytes).to_string()];
     let lost = directory.lost.iter().map(|(array, bytes)| {
         vec![array.clone(), format!("{bytes:?}"), Size(bytes.end - bytes.start).to_string()]
     });
     print_if_any(&["LOST FROM", "BYTES", ">SIZE"], lost.collect())?;
+    if directory.lost_is_cut_short {
+        print_if_any(&["LOST FROM", ">IN ALL"], directory.lost_arrays.iter().map(row).collect())?;
+    }
     let lost = directory.lost_versions.iter().map(|old| {
         let size = Size(old.lost_bytes).to_string();
         vec![old.array.clone(), old.version.to_string(), size, old.held_by.join(", ")]
     });
     print_if_any(&["LOST FROM OLD VERSION OF", ">VERSION", ">SIZE", "HELD BY"], lost.collect())?;
-    let row = |(array, bytes): &(String, u64)| vec![array.clone(), Size(*bytes).to_string()];
     let exposed = directory.under_protected.iter().map(row);
     print_if_any(&["UNDER-PROTECTED", ">SIZE"], exposed.collect())?;
     let old = directory.old_versions.iter().map(|old| {

@@ -45,6 +45,7 @@ use self::transport::Transport;
 use self::writer::{Durable, Waiting, Writer};
 use crate::inbox::{Inbox, Queues, Responder, decline};
 use crate::lineage::History;
+use crate::reconfiguration::report_votes;
 use crate::recovery_poll::Conditions;
 use crate::shared::Shared;
 use crate::store::{Contents, Store, position_of, voter_set_in};
@@ -335,6 +336,7 @@ impl Replica {
             let mut answer = state.directory.query(query);
             if let (Ok(Answer::Status(status)), Some(scheduler)) = (&mut answer, scheduler) {
                 scheduler.annotate(&state.directory, status);
+                report_votes(cx.node(), &state.voter_set, &state.directory, &mut status.safety);
             }
             answer
         });

@@ -1,12 +1,13 @@
 //! Starting a drain, calling it off and ending it. The scheduler moves the shards, as it does for repair.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use saltpan_proto::directory::{DrainMode, NodeState};
+use saltpan_proto::directory::{DrainMode, NodeState, Rules};
 use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
 
 use crate::Directory;
-use crate::nodes::{FULL_COPIES, NodeRecord};
+use crate::nodes::NodeRecord;
 
 impl Directory {
     /// A node that is down may be drained too: that is how one is retired for good.
@@ -40,29 +41,16 @@ impl Directory {
         if members.get(&node).is_some_and(|member| member.is_directory_only()) {
             return self.check_directory_fits_without(node);
         }
-        let others: Vec<_> =
-            self.nodes.up().filter(|&(other, _)| other != node).map(|(_, member)| member).collect();
-        let mut domains: BTreeSet<_> = others.iter().map(|member| &member.domain).collect();
-        let domains_left = domains.len();
-        domains.extend(members.get(&node).map(|member| &member.domain));
-        // Retiring it takes no domain away that is up, and its copies have somewhere to go.
-        let is_lost_already = self.nodes.state(node) == Some(NodeState::Down)
-            && self.nodes.membership.has_lost_third_domain();
-        let too_few = if others.len() < FULL_COPIES {
-            Some((others.len(), "nodes"))
-        } else {
-            (domains_left < FULL_COPIES.min(domains.len())
-                && domains.len() >= FULL_COPIES
-                && !is_lost_already)
-                .then_some((domains_left, "failure domains"))
-        };
-        if let Some((count, what)) = too_few {
-            return Err(Error::BadValue(format!(
-                "draining node {node} would leave {count} {what} up, and it takes {FULL_COPIES} to survive two losses; add or start a node first"
-            )));
+        let mut counted = Cow::Borrowed(self.membership());
+        if !self.follows(Rules::Format9) {
+            // Format 8 took a pool to have only the domains that were up, unless the node was down.
+            let is_down = self.nodes.state(node) == Some(NodeState::Down);
+            counted.to_mut().members.retain(|&id, it| is_down || id == node || it.takes_shards());
         }
+        counted.check_enough_without(node, &BTreeSet::new())?;
+        let others = self.nodes.up().filter(|&(other, _)| other != node);
         let held: u128 = members.keys().map(|&any| u128::from(self.series.held_bytes(any))).sum();
-        let offered: u128 = others.iter().map(|member| u128::from(member.capacity_bytes)).sum();
+        let offered: u128 = others.map(|(_, member)| u128::from(member.capacity_bytes)).sum();
         if held * 100 > offered * MAX_DRAIN_FILL_PERCENT {
             return Err(Error::NoSpace(format!(
                 "draining node {node} would leave {} MiB of flash for {} MiB of data; add a node or delete arrays first",
@@ -103,6 +91,14 @@ impl Directory {
             self.put_in_service(node);
         }
         Ok(())
+    }
+
+    /// The nodes that are down, and whose drains are to end all the same.
+    pub fn retiring(&self) -> impl Iterator<Item = NodeId> {
+        self.series.liveness().leaving.iter().copied().filter(|&node| {
+            self.nodes.state(node) == Some(NodeState::Down)
+                && self.membership().drain_mode(node) > DrainMode::Prepare
+        })
     }
 
     /// Whether a drain is under way, and the directory knows of nothing that it must wait for.

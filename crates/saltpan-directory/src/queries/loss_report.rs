@@ -24,6 +24,9 @@ const MAX_KEEPERS: usize = 16;
 pub(super) struct LossReport {
     pub lost_bytes: u64,
     pub lost: Vec<(String, Range<u64>)>,
+    pub lost_is_cut_short: bool,
+    pub lost_arrays: Vec<(String, u64)>,
+    pub lost_array_count: u64,
     pub lost_versions: Vec<LostVersion>,
 }
 
@@ -42,7 +45,10 @@ impl LossReport {
             match self.lost.last_mut() {
                 Some((last, run)) if run.end == bytes.start && last == name => run.end = bytes.end,
                 _ if has_room => self.lost.push((name.into(), bytes)),
-                _ => break,
+                _ => {
+                    self.lost_is_cut_short = true;
+                    break;
+                }
             }
         }
     }
@@ -64,6 +70,10 @@ impl Directory {
             if !array.is_deleted() {
                 let layers = self.unreadable_at(array, self.version, awaited, &newest);
                 most_bytes = bytes_in(&layers, grid);
+                report.lost_array_count += u64::from(most_bytes > 0);
+                if most_bytes > 0 && report.lost_arrays.len() < MAX_LISTED {
+                    report.lost_arrays.push((self.arrays.name(array.id), most_bytes));
+                }
                 for (runs, tiles) in layers {
                     report.list(
                         &self.arrays.name(array.id),
@@ -84,6 +94,8 @@ impl Directory {
         }
         // A search of damaged series that was cut short must not pass for one that found nothing.
         report.lost_bytes = report.lost_bytes.max((newest.is_spent() || older.is_spent()).into());
+        report.lost_is_cut_short |= newest.is_spent() || listing.is_spent();
+        report.lost_arrays.sort();
         report.lost.sort_by(|(a, _), (b, _)| a.cmp(b));
         report
     }

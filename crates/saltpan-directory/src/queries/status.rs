@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::Version;
 use saltpan_proto::directory::Pin;
+use saltpan_proto::safety::Safety;
 use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
 
 use super::loss_report::{LossReport, MAX_LISTED};
@@ -18,7 +19,14 @@ impl Directory {
     pub(crate) fn status(&self) -> DirectoryStatus {
         let users = self.shares().user_statuses();
         let awaited = &self.membership().awaited;
-        let LossReport { lost_bytes, lost, lost_versions } = self.loss_report(awaited);
+        let LossReport {
+            lost_bytes,
+            lost,
+            lost_is_cut_short,
+            lost_arrays,
+            lost_array_count,
+            lost_versions,
+        } = self.loss_report(awaited);
         let unreadable = awaited.first().map(|_| self.loss_report(&BTreeSet::new()).lost_bytes);
         let awaited_bytes = unreadable.unwrap_or(0).saturating_sub(lost_bytes);
         let members = self.membership().members.keys();
@@ -32,6 +40,9 @@ impl Directory {
             under_protected: self.under_protected(),
             lost_bytes,
             lost,
+            lost_is_cut_short,
+            lost_arrays,
+            lost_array_count,
             lost_versions,
             awaited: awaited.iter().copied().collect(),
             awaited_bytes,
@@ -42,6 +53,7 @@ impl Directory {
             locks: self.lock_page(LockCursor::default()).locks,
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
             users,
+            safety: Safety::default(),
         }
     }
 

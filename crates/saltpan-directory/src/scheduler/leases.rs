@@ -6,13 +6,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    Coding, DrainMode, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, REBOOT_GRACE,
-    heartbeat_interval,
+    Coding, DrainMode, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, ProgramNeeds,
+    REBOOT_GRACE, heartbeat_interval,
 };
 use saltpan_proto::planted::Bug;
+use saltpan_proto::safety::DrainWait;
 use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
 
+use super::lapses::kept_for;
 use crate::Directory;
+use crate::nodes::NodeRecord;
 
 /// Four of the slowest heartbeats. With an election on top, locks are still freed within 10 s.
 pub(super) const LEASE: Duration = Duration::from_secs(4);
@@ -66,6 +69,25 @@ impl NodeReport {
     }
 }
 
+/// Whether a node has programs that would carry on with it after a pause or a restart.
+fn has_programs(report: &Heartbeat) -> bool {
+    let ProgramNeeds { are_reading, have_uncommitted_writes, are_awaited, .. } = report.programs;
+    report.has_dependants
+        || report.open_writers > 0
+        || are_reading
+        || have_uncommitted_writes
+        || are_awaited
+}
+
+/// What is remembered of a node's last heartbeat once its lease has ended.
+#[derive(Debug)]
+struct LastWord {
+    /// The one that it knew.
+    membership: Version,
+    /// If it had no programs, this is when the lease ended.
+    programs_return_by: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Leases {
     /// For the nodes whose last lease this leader has seen end with their process.
@@ -76,8 +98,8 @@ pub(super) struct Leases {
     membership: Version,
     /// For how long a node of this pool may be silent before it is probed.
     overdue_after: Duration,
-    /// The membership that each node last reported before its lease ended, if this leader heard it.
-    last_knew: BTreeMap<NodeId, Option<Version>>,
+    /// For the nodes that this leader has heard in their last lease that ended.
+    last_words: BTreeMap<NodeId, LastWord>,
     /// Before when nothing more is to be proposed about a node.
     quiet_until: BTreeMap<NodeId, Duration>,
 }
@@ -102,7 +124,14 @@ impl Leases {
                     self.exits.remove(&node);
                 }
                 self.full_terms.insert(node, lease.heard + LEASE);
-                self.last_knew.insert(node, lease.report.map(|it| it.membership));
+                self.last_words.remove(&node);
+                if let Some(report) = &lease.report {
+                    let wait =
+                        has_programs(report).then(|| kept_for(self.exits.contains_key(&node)));
+                    let programs_return_by = now + wait.unwrap_or_default();
+                    let membership = report.membership;
+                    self.last_words.insert(node, LastWord { membership, programs_return_by });
+                }
             }
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
@@ -158,28 +187,14 @@ impl Leases {
         for (&node, record) in &directory.nodes.records {
             let (lease, incarnation) =
                 (self.leases.get(&node), directory.nodes.last_incarnation(node));
-            // Only a node that knows of its drain has stopped taking transactions.
-            let is_idle = |report: &Heartbeat| {
-                let is_free = match directory.membership().drain_mode(node) {
-                    DrainMode::Prepare => false,
-                    DrainMode::Wait => report.open_writers == 0 && !report.has_dependants,
-                    DrainMode::Force => true,
-                };
-                is_free
-                    && Some(report.membership) >= record.drain
-                    && !self.may_hold_kept_writes(node, Some(report), directory)
-            };
-            // One that was gone before it heard of its drain is being retired. Any other may be back in a moment.
-            let needs_no_word = || {
-                let last_knew = self.last_knew.get(&node).copied().flatten();
-                Some(record.changed) <= record.drain
-                    || (last_knew.is_some() && last_knew < record.drain)
-                    || !self.may_hold_kept_writes(node, None, directory)
-            };
             // A lease that a probe ends early may be that of a process that is restarting.
             let is_awaited = |lease: &NodeReport| {
                 let left = lease.left_behind();
-                (lease.probed == Some(Probed::Exited) && (left.versions || left.shards))
+                // The lapse on record then holds the drain up under later leaders too.
+                let holds_drain =
+                    record.drain.is_some() && lease.report.as_ref().is_some_and(has_programs);
+                (lease.probed == Some(Probed::Exited)
+                    && (left.versions || left.shards || holds_drain))
                     || directory.open_batches_of(node).next().is_some()
             };
             let decision = if lease.is_some_and(|it| it.probed.is_some() && is_awaited(it)) {
@@ -188,10 +203,7 @@ impl Leases {
                 Maintenance::Expire { node, incarnation }
             } else if lease.is_some_and(|it| it.has_lapsed(now)) {
                 Maintenance::Lapse { node, incarnation }
-            } else if directory.is_emptied(node)
-                && lease.map_or_else(needs_no_word, |it| it.report.as_ref().is_some_and(is_idle))
-                && self.topped_up_for() >= record.drain
-            {
+            } else if self.drain_wait(now, directory, node, record) == Some(DrainWait::Vote) {
                 Maintenance::Drained { node, incarnation }
             } else {
                 continue;
@@ -202,6 +214,60 @@ impl Leases {
             }
         }
         maintenance
+    }
+
+    /// What each drain that is under way waits for.
+    pub fn drains(&self, now: Duration, directory: &Directory) -> BTreeMap<NodeId, DrainWait> {
+        let wait = |(&node, record)| Some((node, self.drain_wait(now, directory, node, record)?));
+        directory.nodes.records.iter().filter_map(wait).collect()
+    }
+
+    /// The one rule for when a node may be switched off. Nothing if it has no drain under way.
+    fn drain_wait(
+        &self,
+        now: Duration,
+        directory: &Directory,
+        node: NodeId,
+        record: &NodeRecord,
+    ) -> Option<DrainWait> {
+        let asked_at = record.drain.filter(|_| !directory.nodes.is_kept_out(node))?;
+        let mode = directory.membership().drain_mode(node);
+        let (is_needed, may_be_needed, is_busy, holds_kept_writes);
+        if let Some(lease) = self.leases.get(&node) {
+            // Only a node that knows of its drain has stopped taking transactions.
+            let report = lease.report.as_ref().filter(|it| it.membership >= asked_at);
+            is_needed = report.is_some_and(|it| it.open_writers > 0 || it.has_dependants);
+            may_be_needed = report.is_some_and(|it| it.programs.are_awaited);
+            is_busy = report.is_none();
+            holds_kept_writes = self.may_hold_kept_writes(node, report, directory);
+        } else {
+            let last = self.last_words.get(&node);
+            // A node that was gone before it heard of its drain is being retired.
+            let is_retired =
+                record.changed <= asked_at || last.is_some_and(|it| it.membership < asked_at);
+            (is_needed, is_busy) = (false, false);
+            may_be_needed = match last {
+                // Its process had ended, so it was switched off already.
+                _ if is_retired && self.exits.contains_key(&node) => false,
+                Some(last) => now < last.programs_return_by,
+                None => !is_retired && record.lapse.is_some_and(|it| it.keeps_versions),
+            };
+            holds_kept_writes = !is_retired && self.may_hold_kept_writes(node, None, directory);
+        }
+        Some(match mode {
+            _ if directory.series.held_bytes(node) > 0 => DrainWait::Data,
+            DrainMode::Prepare => DrainWait::Operator,
+            DrainMode::Wait if is_needed => DrainWait::Programs,
+            DrainMode::Wait if may_be_needed => DrainWait::AbsentPrograms,
+            _ if is_busy
+                || !directory.is_emptied(node)
+                || self.topped_up_for() < Some(asked_at) =>
+            {
+                DrainWait::Transactions
+            }
+            _ if holds_kept_writes => DrainWait::SilentWriters,
+            _ => DrainWait::Vote,
+        })
     }
 
     /// Whether a draining node may have uncommitted shards that are kept for a silent one. It reports those that
@@ -233,14 +299,18 @@ impl Leases {
 
     /// The coding that is no wider than any node's. Nothing until every node with a lease has reported.
     pub fn narrowest_coding(&self) -> Option<Coding> {
-        let codings = self.leases.values().map(|lease| Some(lease.report.as_ref()?.coding));
-        codings.reduce(|a, b| {
-            Some(Coding {
-                most_data_shards: a?.most_data_shards.min(b?.most_data_shards),
-                least_coded_bytes: a?.least_coded_bytes.max(b?.least_coded_bytes),
-                is_wide: a?.is_wide && b?.is_wide,
-            })
-        })?
+        let have_all_reported = self.leases.values().all(|lease| lease.report.is_some());
+        self.narrowest_reported_coding().filter(|_| have_all_reported)
+    }
+
+    /// Likewise for the nodes that have reported so far.
+    pub fn narrowest_reported_coding(&self) -> Option<Coding> {
+        let codings = self.leases.values().filter_map(|lease| Some(lease.report.as_ref()?.coding));
+        codings.reduce(|a, b| Coding {
+            most_data_shards: a.most_data_shards.min(b.most_data_shards),
+            least_coded_bytes: a.least_coded_bytes.max(b.least_coded_bytes),
+            is_wide: a.is_wide && b.is_wide,
+        })
     }
 
     /// The least [`Heartbeat::most_extent_bytes`]. Nothing until every node with a lease has reported.

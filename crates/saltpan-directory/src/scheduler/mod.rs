@@ -23,7 +23,7 @@ mod slow_nodes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use saltpan_proto::directory::{Heartbeat, HeartbeatReply, Maintenance};
+use saltpan_proto::directory::{DrainMode, Heartbeat, HeartbeatReply, Maintenance};
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::{ArrayId, NodeId, Version};
 
@@ -305,8 +305,15 @@ impl Scheduler {
         })
     }
 
-    /// Adds what only the leader knows: which processes hold old versions, and what repair waits for.
+    /// Adds what only the leader knows: which processes hold old versions, what repair and drains wait
+    /// for, and what is still to be widened.
     pub fn annotate(&self, directory: &Directory, status: &mut DirectoryStatus) {
+        let (safety, coding) = (&mut status.safety, self.leases.narrowest_reported_coding());
+        safety.drains = self.leases.drains(self.clock, directory);
+        let modes = directory.membership().drain_modes.iter();
+        safety.forced = modes.filter(|it| *it.1 == DrainMode::Force).map(|it| *it.0).collect();
+        safety.lacking_third_parity_bytes =
+            recutting::lacking_third_parity_bytes(directory, coding);
         let start_left = self.holds.wait_left(self.clock, &self.leases);
         let waits = self.dispatcher.repair_waits(self.clock, directory, start_left);
         status.repair_waits_s = waits.map(|it| it.as_secs());

@@ -375,6 +375,22 @@ impl Recutting {
     }
 }
 
+/// The bytes that survive two losses, and will survive three once widening and repair have caught up.
+/// A leader that has heard no `coding` yet must not say that there are none, so it counts every size.
+pub(super) fn lacking_third_parity_bytes(directory: &Directory, coding: Option<Coding>) -> u64 {
+    let (membership, series) = (directory.membership(), &directory.series);
+    let staying = (membership.members.iter())
+        .filter(|(node, it)| it.is_storage_node() && !series.liveness().leaving.contains(node));
+    let is_wide = coding.is_none_or(|it| it.is_wide)
+        && BTreeSet::from_iter(staying.map(|(_, it)| &it.domain)).len() >= Layout::WIDE.width()
+        && Rings::of(membership).suits_wide_stripes();
+    if !is_wide {
+        return 0;
+    }
+    let is_large = |stored_len| coding.is_none_or(|it| it.cuts_wide(stored_len));
+    series.narrow().bytes_where(is_large) + series.health().lost_third_parity_bytes
+}
+
 /// The widest first.
 fn with_two_spares(data: RangeInclusive<u8>) -> impl Iterator<Item = Layout> {
     data.rev().map(|data| Layout { data, spare: TOLERATED_LOSSES })

@@ -86,6 +86,8 @@ pub(crate) struct Health {
     pub under_protected_bytes: u64,
     /// Each series's part of those.
     pub under_protected: BTreeMap<SeriesId, u64>,
+    /// The bytes of wide stripes that are not under-protected, but lack a holder.
+    pub lost_third_parity_bytes: u64,
     /// The series that have an extent with too few shards to read every byte,
     pub damaged: BTreeSet<SeriesId>,
     /// by where arrays use them,
@@ -111,6 +113,7 @@ impl Health {
         let states: Vec<_> = series.sets().iter().map(state).collect();
         let beyond_repair = series.sets_beyond_repair(|node| liveness.serves(node));
         let (mut exposed_bytes, mut salvageable_bytes, mut steps) = (0, 0, BTreeSet::new());
+        let mut thinned_bytes = 0;
         for extent in series.extents() {
             let (left, is_short, must_move) = states[extent.set_number];
             if let Some(present) = &beyond_repair[extent.set_number] {
@@ -118,6 +121,9 @@ impl Health {
                 salvageable_bytes += extent.plain_len() - lost_bytes;
             } else if is_short || must_move {
                 exposed_bytes += if is_short { extent.plain_len() } else { 0 };
+                if !is_short && left < liveness.spares_to_restore(extent.set, record.scratch) {
+                    thinned_bytes += extent.plain_len();
+                }
                 if steps.insert(Record::step_key(&extent)) {
                     let first = series.id.extent(extent.number);
                     set_member(&mut self.needing_repair, (left, first), add);
@@ -131,9 +137,11 @@ impl Health {
         }
         let bytes = exposed_bytes + salvageable_bytes;
         if add {
+            self.lost_third_parity_bytes += thinned_bytes;
             self.under_protected_bytes += bytes;
             self.under_protected.extend((bytes > 0).then_some((series.id, bytes)));
         } else {
+            self.lost_third_parity_bytes -= thinned_bytes;
             self.under_protected_bytes -= bytes;
             self.under_protected.remove(&series.id);
         }

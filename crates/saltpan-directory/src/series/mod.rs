@@ -2,6 +2,7 @@
 
 mod health;
 mod holdings;
+mod narrow;
 mod record;
 mod refcounts;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use self::health::Health;
 pub(crate) use self::health::Liveness;
 use self::holdings::Holdings;
+use self::narrow::NarrowBytes;
 pub(crate) use self::record::{DeadBytes, Record, check_shape, malformed};
 pub(crate) use self::refcounts::Reference;
 use crate::budget::{SERIES_STEPS, steps_to_scan};
@@ -59,6 +61,7 @@ pub(crate) struct SeriesTable {
 struct Indexes {
     holdings: Holdings,
     health: Health,
+    narrow: NarrowBytes,
     wasteful: BTreeSet<SeriesId>,
     /// By owner, and only those that are not zero.
     dead: BTreeMap<u32, DeadBytes>,
@@ -80,6 +83,7 @@ impl Indexes {
         let (series, sign) = (&record.series, if add { 1 } else { -1 });
         self.holdings.count(series, add);
         self.health.count(record, liveness, add);
+        self.narrow.count(record, add);
         set_member(&mut self.wasteful, series.id, add && !record.wasteful.is_empty());
         self.extents = self.extents.wrapping_add_signed(sign * series.extents().count() as i64);
         self.memory_bytes =
@@ -163,6 +167,10 @@ impl SeriesTable {
 
     pub fn health(&self) -> &Health {
         &self.indexes.health
+    }
+
+    pub fn narrow(&self) -> &NarrowBytes {
+        &self.indexes.narrow
     }
 
     /// The series that have extents which are mostly dead.

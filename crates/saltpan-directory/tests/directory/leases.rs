@@ -182,6 +182,51 @@ fn hazard_4_a_drain_waits_for_writers_and_moves_pinned_versions_too() {
 }
 
 #[test]
+fn the_silence_of_a_node_ends_no_drain_that_its_word_would_not() {
+    use DrainMode::{Force, Prepare, Wait};
+    let cases = [
+        (Wait, true, [false, true]),
+        (Wait, false, [true, true]),
+        (Force, true, [true, true]),
+        (Prepare, false, [false, false]),
+    ];
+    for (mode, are_reading, expected) in cases {
+        for was_prepared in [false, true] {
+            let (mut leader, node) = (Leader::new(Pool::new(5)), NodeId(4));
+            leader.programs.are_reading = are_reading;
+            if was_prepared {
+                leader.pool.must(Command::Drain { node, mode: Prepare, user: user(0) });
+            }
+            leader.run_ms(500);
+            leader.silent.insert(4);
+            leader.run_ms(5000);
+            leader.pool.must(Command::Drain { node, mode, user: user(0) });
+            let has_ended = [290_000, 15_000].map(|duration_ms| {
+                leader.run_ms(duration_ms);
+                leader.pool.state(4) == NodeState::Drained
+            });
+            assert_eq!(has_ended, expected, "{mode:?}, {are_reading}, {was_prepared}");
+        }
+    }
+}
+
+#[test]
+fn a_new_leader_waits_for_the_programs_of_a_node_that_fell_silent_during_its_drain() {
+    let mut leader = Leader::new(Pool::new(5));
+    leader.open_writers = 1;
+    leader.pool.drain(4).unwrap();
+    leader.run_ms(500);
+    leader.silent.insert(4);
+    leader.run_ms(5000);
+    let mut leader = Leader::new(leader.pool);
+    leader.silent.insert(4);
+    leader.run_ms(290_000);
+    assert_eq!(leader.pool.state(4), NodeState::Down);
+    leader.run_ms(15_000);
+    assert_eq!(leader.pool.state(4), NodeState::Drained);
+}
+
+#[test]
 fn a_drain_needs_an_operator_and_room() {
     let mut pool = Pool::new(4);
     let denied =

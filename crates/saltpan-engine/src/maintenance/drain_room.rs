@@ -5,28 +5,40 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::directory::{Answer, Membership, NodeState, Query};
+use futures::future::join_all;
+use saltpan_proto::directory::{Answer, Member, Membership, Query};
+use saltpan_proto::status::NO_DRIVE;
 use saltpan_proto::{
     Error, ExtentRef, Layout, MAX_DRAIN_FILL_PERCENT, NodeId, Result, SeriesId, TOLERATED_LOSSES,
 };
 use tokio::task::yield_now;
+use tokio::time::timeout;
 
 use crate::calls::unpack;
 use crate::node::Node;
+use crate::shards::peer;
+use crate::status::REPORT_WITHIN;
 
 const SERIES_PER_QUERY: usize = 4096;
 
-/// Fails with `NoSpace` if the data would fit only by filling some node beyond the limit.
+/// Fails if too few nodes or domains would be left, or if the data would fit only by filling some node
+/// beyond the limit.
 pub(crate) async fn check(node: &Node, drained: NodeId) -> Result<()> {
     let membership = unpack!(node.ask(Query::Membership).await?, Answer::Membership(it) => it)?;
-    let held = unpack!(node.ask(Query::Status).await?, Answer::Status(it) => it.held_bytes)?;
-    let mut plan = Plan::new(&membership, &held, drained, node.config.most_data_shards());
-    let is_draining =
-        membership.members.get(&drained).is_some_and(|it| it.state == NodeState::Draining);
-    // The directory itself turns down a drain that leaves too few nodes.
-    if is_draining || held.get(&drained).is_none_or(|&it| it == 0) || plan.has_too_few_domains() {
+    let status = unpack!(node.ask(Query::Status).await?, Answer::Status(it) => it)?;
+    let (held, safety) = (status.held_bytes, status.safety);
+    let is_storing = membership.members.get(&drained).is_some_and(Member::is_storage_node);
+    if !is_storing || safety.drains.contains_key(&drained) {
         return Ok(());
     }
+    let mut left_out = without_drive(node, &membership).await;
+    // The directory checks this again, against other drains. It does not know of failed drives.
+    membership.check_enough_without(drained, &left_out)?;
+    if held.get(&drained).is_none_or(|&it| it == 0) {
+        return Ok(());
+    }
+    left_out.insert(drained);
+    let mut plan = Plan::new(&membership, &held, &left_out, node.config.most_data_shards());
     let mut ids = BTreeSet::new();
     for &leaving in held.keys().filter(|id| !plan.takers.contains_key(id)) {
         ids.extend(series_on(node, leaving).await?);
@@ -48,6 +60,16 @@ pub(crate) async fn check(node: &Node, drained: NodeId) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The nodes are asked themselves, since a drive may have failed after the last heartbeat.
+async fn without_drive(node: &Node, membership: &Membership) -> BTreeSet<NodeId> {
+    let takers = membership.members.iter().filter(|(_, it)| it.takes_shards());
+    let asked = takers.map(|(&id, _)| async move {
+        let report = timeout(REPORT_WITHIN, peer::report(node, id)).await.ok()??;
+        (*report.counters.get(NO_DRIVE)? > 0).then_some(id)
+    });
+    join_all(asked).await.into_iter().flatten().collect()
 }
 
 async fn series_on(node: &Node, holder: NodeId) -> Result<Vec<SeriesId>> {
@@ -79,11 +101,11 @@ impl Plan {
     fn new(
         membership: &Membership,
         held: &BTreeMap<NodeId, u64>,
-        drained: NodeId,
+        left_out: &BTreeSet<NodeId>,
         most_data_shards: u8,
     ) -> Self {
         let members = membership.members.iter();
-        let up = members.filter(|&(&id, it)| id != drained && it.takes_shards());
+        let up = members.filter(|&(id, it)| !left_out.contains(id) && it.takes_shards());
         let domains: BTreeMap<_, _> = up.clone().rev().map(|(&id, it)| (&it.domain, id)).collect();
         let by_domain = domains.len() > TOLERATED_LOSSES.into();
         let takers = up.map(|(&id, member)| {
@@ -92,10 +114,6 @@ impl Plan {
             (id, Taker { domain: if by_domain { domains[&member.domain] } else { id }, room_bytes })
         });
         Self { takers: takers.collect(), most_data_shards }
-    }
-
-    fn has_too_few_domains(&self) -> bool {
-        self.takers.len() <= TOLERATED_LOSSES.into()
     }
 
     /// Does what repair would: keeps the layout if it can, and else takes the widest that fits.

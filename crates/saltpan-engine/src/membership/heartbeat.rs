@@ -117,7 +117,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             horizon,
             pins: pin_reports.next(sequence, pins),
             open_writers: node.lease.open_writers.load(Ordering::Relaxed),
-            has_dependants: !node.dependants(&membership).is_empty(),
+            has_dependants: node.programs.get().is_some_and(|it| it.has_dependants()),
             has_lapsed_writers: node.lease.has_writers_before(incarnation),
             programs,
             flash_need: node.lease.flash_need(node.host.now()),

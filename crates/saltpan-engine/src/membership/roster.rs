@@ -137,7 +137,7 @@ impl Roster {
     }
 
     pub fn address(&self, node: NodeId) -> Option<String> {
-        self.membership.borrow().members.get(&node).map(|member| member.address.clone())
+        self.membership.borrow().address_of(node).map(Into::into)
     }
 
     pub fn state(&self, node: NodeId) -> Option<NodeState> {

@@ -71,7 +71,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         Request::DialBack { caller, address } => {
             Reply::Dialled(Box::pin(dial_back::witness(node, caller, &address)).await)
         }
-        Request::Report => Reply::Report(status::own_report(node)),
+        Request::Report => Reply::Report(node.config.node, status::own_report(node)),
         Request::Jobs(query) => {
             Reply::Jobs(node.programs.get().map_or(Vec::new(), |programs| programs.jobs(&query)))
         }

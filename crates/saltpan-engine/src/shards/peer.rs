@@ -90,7 +90,8 @@ pub(super) enum Reply {
     Parts(Vec<Result<(), Failure>>),
     /// Enough readers have been served that block here. Get it from this one.
     Referred(NodeId),
-    Report(NodeReport),
+    /// With the node that says it, which may have taken over the address of the one that was meant.
+    Report(NodeId, NodeReport),
     Jobs(Vec<JobRecord>),
     Failed(Failure),
     Issued(Issued),
@@ -384,7 +385,7 @@ pub(super) async fn discard_and_wait(
 /// What a node says of itself.
 pub(crate) async fn report(node: &Node, peer: NodeId) -> Option<NodeReport> {
     match call(node, peer, Lane::Urgent, Message::new(&Request::Report)).await {
-        Ok((Reply::Report(report), _)) => Some(report),
+        Ok((Reply::Report(from, report), _)) if from == peer => Some(report),
         _ => None,
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use saltpan_engine::{BeginRequest, Config, Engine, Transaction, Urgency};
 use saltpan_flash::Durability;
-use saltpan_proto::directory::{Command, LockOwner, Maintenance, NodeState};
+use saltpan_proto::directory::{Command, DrainMode, LockOwner, Maintenance, NodeState};
 use saltpan_proto::{
     ArraySpec, Axis, CatalogChange, Declared, Incarnation, Index, Intent, Layout, NodeId, Series,
     SeriesId, ShardKey, TxnId,
@@ -404,8 +404,9 @@ fn a_drain_waits_for_a_silent_node_only_while_writes_are_kept_for_it() {
             }
             (0..7).for_each(|other| pool.cut(7, other));
             wait_s(8).await;
-            for node in [7, 6] {
-                nodes[0].engine.drain(&operator(), NodeId(node)).await.unwrap();
+            // Unless it is forced, the drain of the silent node itself waits for its program.
+            for (node, mode) in [(7, DrainMode::Force), (6, DrainMode::Wait)] {
+                nodes[0].engine.drain_in(mode, &operator(), NodeId(node)).await.unwrap();
             }
             wait_s(20).await;
             assert_eq!(state(&nodes[0], 7).await, NodeState::Drained);

@@ -106,6 +106,50 @@ fn sixteen_domains_that_lose_two_keep_their_stripes() {
     });
 }
 
+/// With one node away a stripe lacks its third parity. One that is written meanwhile is cut 6+2.
+#[test]
+fn status_counts_what_lacks_a_third_parity_until_it_survives_three_losses() {
+    for is_rewritten in [false, true] {
+        World::run(0, async |world| {
+            let mut site = Site::with_extents(world, 15, 8).await;
+            let lacking_bytes = async |site: &Site| {
+                site.nodes[0]
+                    .engine
+                    .status()
+                    .await
+                    .directory
+                    .unwrap()
+                    .safety
+                    .lacking_third_parity_bytes
+            };
+            site.expect(15, (12, 3)).await;
+            assert_eq!(lacking_bytes(&site).await, 0);
+            site.nodes[14].host.kill();
+            sleep(Duration::from_secs(6)).await;
+            if is_rewritten {
+                site.write().await;
+            }
+            sleep(AT_REST_AFTER).await;
+            // The overwritten version is kept for the programs of the silent node.
+            let versions = 1 + usize::from(is_rewritten);
+            assert_eq!(lacking_bytes(&site).await, (versions * site.contents.len()) as u64);
+            site.replace_disk(14).await;
+            for waited_s in 0.. {
+                if lacking_bytes(&site).await == 0 {
+                    break;
+                }
+                assert!(waited_s < 120);
+                sleep(Duration::from_secs(1)).await;
+            }
+            let status = site.nodes[0].engine.status().await;
+            let others = (1..15).filter(|&it| !status.nodes[it].report.as_ref().unwrap().voter);
+            others.take(3).for_each(|it| site.nodes[it].host.kill());
+            let reader = begin(&site.nodes[0].engine, Intent::Read, 0..site.contents.len()).await;
+            assert!(read(&reader.unwrap()).await.unwrap() == site.contents);
+        });
+    }
+}
+
 #[test]
 fn drains_take_the_third_parity_and_then_the_width_and_both_come_back() {
     World::run(0, async |world| {

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use saltpan_engine::{Engine, Handover, Transaction, Unclaimed};
 use saltpan_proto::TxnId;
 use saltpan_proto::local::{Call, Claim};
+use saltpan_proto::status::Dependant;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
@@ -53,6 +54,23 @@ struct Kept {
     settled_at: Option<Instant>,
 }
 
+/// The ranges whose programs have yet to come back for them.
+pub(crate) struct HandedOver(Weak<Mutex<HashMap<(u32, Name), Kept>>>);
+
+impl HandedOver {
+    /// One for each range.
+    pub fn needs(&self) -> Vec<Dependant> {
+        let Some(kept) = self.0.upgrade() else { return Vec::new() };
+        let needs = |Kept { range, .. }: &Kept| Dependant {
+            uid: range.uid,
+            pid: range.pid,
+            transactions: 1,
+            ..Dependant::default()
+        };
+        kept.lock().values().map(needs).collect()
+    }
+}
+
 pub(crate) struct Restart {
     /// Read by each call that changes what would be handed over, until its answer is written.
     changing: Arc<RwLock<()>>,
@@ -75,6 +93,10 @@ impl Restart {
             let _ = joined.set(());
         });
         Self { changing: Arc::default(), kept, has_joined }
+    }
+
+    pub fn handed_over(&self) -> HandedOver {
+        HandedOver(Arc::downgrade(&self.kept))
     }
 
     /// Waits until this process has first come into service. A lease that it loses later does not count.

@@ -101,7 +101,7 @@ pub struct Heartbeat {
     pub pins: PinReport,
     /// How many transactions that can commit are open on it. A drain waits for them.
     pub open_writers: u32,
-    /// Whether it is draining, and a program would be harmed if it were switched off.
+    /// Whether a program would be harmed if it were switched off.
     pub has_dependants: bool,
     /// Whether a write transaction of an earlier incarnation is still open on it.
     pub has_lapsed_writers: bool,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
+use crate::{Error, Incarnation, NodeId, Result, TOLERATED_LOSSES, Version};
 
 /// A node's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +110,15 @@ impl Membership {
         staying.filter(move |(_, it)| !are_enough || it.is_directory_only())
     }
 
+    /// Where a node can be called. Nowhere if it is out of service and another has joined at its address
+    /// since, because that one would answer in its place.
+    pub fn address_of(&self, node: NodeId) -> Option<&str> {
+        let own = self.members.get(&node)?;
+        let is_successor =
+            |it: &Member| it.incarnation > own.incarnation && it.address == own.address;
+        (own.state.serves() || !self.members.values().any(is_successor)).then_some(&own.address)
+    }
+
     /// The mode of a node's drain, if one is under way.
     pub fn drain_mode(&self, node: NodeId) -> DrainMode {
         self.drain_modes.get(&node).copied().unwrap_or_default()
@@ -123,14 +132,59 @@ impl Membership {
         }
     }
 
-    /// Whether only two failure domains are up, for want of no more nodes than the pool promises to
-    /// carry on without.
-    pub fn has_lost_third_domain(&self) -> bool {
-        self.lacks_third_domain(&BTreeSet::new())
+    /// Fails if a drain of `node` would leave too few nodes or failure domains to survive two losses.
+    /// The nodes `without_drive` count as down.
+    pub fn check_enough_without(
+        &self,
+        node: NodeId,
+        without_drive: &BTreeSet<NodeId>,
+    ) -> Result<()> {
+        let Some((count, what)) = self.too_few_without(node, without_drive) else { return Ok(()) };
+        let drives = if without_drive.is_empty() { "" } else { " with a working drive" };
+        Err(Error::BadValue(format!(
+            "draining node {node} would leave {count} {what} up{drives}, and it takes {} to survive two losses; add or start a node first",
+            TOLERATED_LOSSES + 1
+        )))
     }
 
-    /// Likewise, if the nodes `without_drive` count as down.
+    fn too_few_without(
+        &self,
+        node: NodeId,
+        without_drive: &BTreeSet<NodeId>,
+    ) -> Option<(usize, &'static str)> {
+        let (own, enough) = (self.members.get(&node)?, usize::from(TOLERATED_LOSSES) + 1);
+        let others = (self.members.iter())
+            .filter(|&(id, it)| *id != node && it.takes_shards() && !without_drive.contains(id));
+        let left = BTreeSet::from_iter(others.clone().map(|(_, it)| &it.domain));
+        if others.clone().count() < enough {
+            return Some((others.count(), "nodes"));
+        }
+        let is_needed = if own.state == NodeState::Down {
+            // Retiring it takes no domain away that is up, but its copies must have somewhere to go.
+            left.len() + 1 == enough && !self.lacks_third_domain(without_drive)
+        } else {
+            // A domain that is down is still one over which copies must be spread.
+            let storing = self.members.values().filter(|it| it.is_storage_node());
+            BTreeSet::from_iter(storing.map(|it| &it.domain)).len() >= enough
+        };
+        (is_needed && left.len() < enough && !left.contains(&own.domain))
+            .then_some((left.len(), "failure domains"))
+    }
+
+    /// Whether only two failure domains are up, for want of no more nodes than the pool promises to
+    /// carry on without. The nodes `without_drive` count as down.
     pub fn lacks_third_domain(&self, without_drive: &BTreeSet<NodeId>) -> bool {
+        // One that is draining is not lost, and must keep its copies until a third domain can take them.
+        self.draining_beside_lost_domain(without_drive) == Some(0)
+    }
+
+    /// Likewise for new bytes. A drain that began before the loss must not keep them from being written.
+    pub fn lacks_third_domain_for_writes(&self, without_drive: &BTreeSet<NodeId>) -> bool {
+        self.draining_beside_lost_domain(without_drive).is_some()
+    }
+
+    /// If tolerated losses have left only two domains up, how many nodes are draining in others.
+    fn draining_beside_lost_domain(&self, without_drive: &BTreeSet<NodeId>) -> Option<usize> {
         let staying = self.members.iter().filter(|(_, it)| it.is_storage_node());
         let staying = staying.map(|(&id, it)| {
             (&it.domain, if without_drive.contains(&id) { NodeState::Down } else { it.state })
@@ -138,9 +192,8 @@ impl Membership {
         let up = staying.clone().filter(|&(_, state)| state == NodeState::Up);
         let domains: BTreeSet<_> = up.map(|(domain, _)| domain).collect();
         let elsewhere: Vec<_> = staying.filter(|(domain, _)| !domains.contains(domain)).collect();
-        // One that is draining is not lost, and must keep its copies until a third domain can take them.
-        domains.len() == 2
-            && (1..=TOLERATED_LOSSES.into()).contains(&elsewhere.len())
-            && elsewhere.iter().all(|(_, state)| !state.serves())
+        let lost = elsewhere.iter().filter(|(_, state)| !state.serves()).count();
+        (domains.len() == 2 && (1..=TOLERATED_LOSSES.into()).contains(&lost))
+            .then_some(elsewhere.len() - lost)
     }
 }

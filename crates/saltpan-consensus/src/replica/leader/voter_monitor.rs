@@ -10,7 +10,7 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::{NodeId, codec};
 
 use crate::lineage::{Branch, Cause};
-use crate::reconfiguration::{Observation, Step};
+use crate::reconfiguration::{Observation, Step, electorate};
 use crate::replica::context::Context;
 use crate::replica::raft_node::RaftNode;
 use crate::replica::state_machine::StateMachine;
@@ -56,7 +56,7 @@ impl VoterMonitor {
         state: &StateMachine,
         transport: &Transport,
     ) {
-        let (voter_set, membership) = (&state.voter_set, state.directory.membership());
+        let (voter_set, membership) = (&state.voter_set, &*electorate(&state.directory));
         let caught_up = &self.find_caught_up(cx, raft, voter_set, transport);
         let lost = &self.find_lost(cx, state, transport);
         if raft.raw.raft.has_pending_conf() || raft.raw.raft.lead_transferee.is_some() {

@@ -213,7 +213,7 @@ impl Candidates<'_> {
         let is_avoidable = !sharing.is_empty()
             && (self.layout(Protection::Saved, 1).is_some()
                 || (sharing.iter().any(is_vital)
-                    && self.membership.lacks_third_domain(self.avoid)));
+                    && self.membership.lacks_third_domain_for_writes(self.avoid)));
         if is_avoidable { sharing } else { Vec::new() }
     }
 

@@ -1,0 +1,25 @@
+# One place says what is safe
+
+**The problem.** The scheduler, the metrics, `status`, `drain` and `up` each worked out whether a drain was done and whether the votes were in order. They disagreed in seven bugs.
+The scheduler also took a node's silence for consent to end its drain.
+
+**The choice.** The leader adds a `Safety` to each status: who votes and who should, what each drain waits for, and what lacks a third parity.
+The function that ends a drain is the one that says why it has not ended, and the function that picks voters is the one that names them. The others only put that into words.
+It is part of the status, and not a query of its own, so that it is of the same version as the totals.
+
+## A silent node's programs
+
+| Option | Verdict |
+|---|---|
+| Never end its drain without `--force` | An operator would learn to force every retirement. |
+| Always wait while the pool keeps its versions | Every dead machine would take five minutes to retire, even an idle one. |
+| Log whether each node has programs | Exact under any leader, but it adds log entries to the first and last transaction of every node. |
+| **Go by its last heartbeat, and else by the lapse on record** | Chosen. It needs no new stored state. |
+
+A leader that never heard the node waits if it fell silent during its drain. If it was down before the operator asked, that leader retires it at once:
+draining a node that is down is how an operator says that it is dead. So does a leader that knows the process to have ended, since that node is switched off already.
+
+## Votes
+
+`status` compares the voters with those that the leader would choose if no node were banned for silence. With the bans, a rack that had just returned could be passed over
+for 30 s, and the votes would look settled while three were in another rack.
