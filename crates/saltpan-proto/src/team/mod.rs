@@ -30,8 +30,13 @@ pub const JOBS_PREFIX: &str = ".jobs-";
 
 /// Whether a name is that of such a group, or lies in one. Others with the same start are ordinary.
 pub fn is_job_record(name: &str) -> bool {
-    let uid = name.strip_prefix(JOBS_PREFIX).and_then(|rest| rest.split('/').next());
-    uid.is_some_and(|text| text.parse::<u32>().is_ok_and(|uid| uid.to_string() == text))
+    user_of_job_record(name).is_some()
+}
+
+/// The user for whom such a name is reserved.
+pub fn user_of_job_record(name: &str) -> Option<u32> {
+    let text = name.strip_prefix(JOBS_PREFIX)?.split('/').next()?;
+    text.parse::<u32>().ok().filter(|uid| uid.to_string() == text)
 }
 
 /// Names a team among those of its user.

@@ -1,5 +1,7 @@
 //! The edits that make and delete arrays and groups.
 
+use saltpan_proto::directory::Rules;
+use saltpan_proto::team::user_of_job_record;
 use saltpan_proto::{Access, ArrayId, ArraySpec, Error, Result};
 
 use super::{Draft, taken};
@@ -47,6 +49,13 @@ impl Draft<'_> {
             return Err(missing(&self.plan.tree, name, "group"));
         } else if !self.access(parent).may_write(self.user) {
             return Err(self.may_not_change(parent));
+        } else if let Some(uid) = user_of_job_record(name).filter(|&uid| uid != self.user.uid)
+            && !self.user.operator
+            && self.directory.follows(Rules::Format9)
+        {
+            return Err(Error::PermissionDenied(format!(
+                "{name:?} is reserved for the jobs of user {uid}; choose another name"
+            )));
         }
         while let Some((leaf, tail)) = rest.split_once('/') {
             let group = &name[..name.len() - tail.len() - 1];
