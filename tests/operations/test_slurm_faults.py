@@ -24,7 +24,6 @@ def passes(test: str) -> bool:
     return subprocess.run([*namespaces, "sh", "-c", NETWORK, "-", *command]).returncode == 0
 
 
-@pytest.mark.open_bug("REV4")
 def test_a_finished_team_job_is_completed_whichever_node_it_lost(case: str) -> None:
     assert passes(f"test_first_machine[{case}]")
 

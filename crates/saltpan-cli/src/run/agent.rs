@@ -33,11 +33,11 @@ pub struct Job {
 }
 
 impl Job {
-    pub fn new(launch: Launch, plan: Plan) -> Self {
-        let output = Arc::new(Output::new(launch.is_alone));
+    pub fn new(launch: Launch, plan: Plan) -> Result<Self> {
+        let output = Output::start(launch.is_alone)?;
         let uses_steps = (plan.uses_steps || launch.args.uses_steps).into();
         let newest = Mutex::new((plan, Instant::now()));
-        Self { launch, output, newest, uses_steps, quotes: Mutex::default() }
+        Ok(Self { launch, output, newest, uses_steps, quotes: Mutex::default() })
     }
 
     /// Why the job has stopped, with the last line of the rank that failed, if that ran here.

@@ -122,7 +122,7 @@ impl Decider {
             let waited = now - self.arrived_since.1;
             let is_time = board.len() >= self.limits.expected_nodes || waited > LOST_AFTER;
             return (is_time && !self.awaits_joining(board, waited))
-                .then(|| self.start(plan, board, None));
+                .then(|| self.start(Plan { shunned: Vec::new(), ..plan }, board));
         }
         let survey = self.survey(&plan, board, now);
         if survey.lost.is_empty() && survey.silence.is_none() {
@@ -208,20 +208,24 @@ impl Decider {
             return stop(plan, 1, format!("{why}, and --max-restarts is {most}"));
         }
         // Two nodes may both reach the pool and not each other. One gets a second chance, and then goes.
-        let shunned = survey.unreachable().filter(|_| plan.fruitless_restarts > 1);
-        let mut plan = self.start(plan, board, shunned);
+        if plan.fruitless_restarts > 1 {
+            plan.shunned.extend(survey.unreachable());
+        } else {
+            plan.shunned.clear();
+        }
+        let mut plan = self.start(plan, board);
         if plan.phase == Phase::Running {
             plan.note_restart(now_s, steps, why);
         }
         plan
     }
 
-    fn start(&self, plan: Plan, board: &Board, shunned: Option<NodeId>) -> Plan {
+    fn start(&self, plan: Plan, board: &Board) -> Plan {
         let is_usable =
             |it: &Heard| it.age <= self.limits.fresh && it.status.report.is_up && !it.has_crashed();
         let mut nodes = Vec::from_iter(board.iter().filter(|it| is_usable(it.1)).map(|it| *it.0));
-        if nodes.len() > 1 {
-            nodes.retain(|&node| Some(node) != shunned);
+        if nodes.iter().any(|node| !plan.shunned.contains(node)) {
+            nodes.retain(|node| !plan.shunned.contains(node));
         }
         if nodes.is_empty() {
             return stop(plan, 1, "none of the job's nodes is in service".into());
@@ -252,12 +256,16 @@ impl Survey<'_> {
             .or_else(|| self.failure().filter(|_| is_disturbed).map(|it| it.words.clone()))
     }
 
-    /// A node that the team could not reach, although none has been lost or has restarted.
+    /// A node that the team could not reach, although none has been lost or has restarted. The two
+    /// sides of a cut link blame each other, and the larger side is believed.
     fn unreachable(&self) -> Option<NodeId> {
-        let unreachable = self.posts.iter().find_map(|(_, it)| match it.report.broken {
-            Some(Break::NodeLost(node)) => Some(node),
-            _ => None,
-        });
+        let mut blamed = BTreeMap::<NodeId, usize>::new();
+        for (_, status) in &self.posts {
+            if let Some(Break::NodeLost(node)) = status.report.broken {
+                *blamed.entry(node).or_default() += 1;
+            }
+        }
+        let unreachable = blamed.into_iter().max_by_key(|it| it.1).map(|it| it.0);
         let is_explained = !self.lost.is_empty() || self.posts.iter().any(|it| it.1.is_disrupted);
         unreachable.filter(|_| !is_explained)
     }

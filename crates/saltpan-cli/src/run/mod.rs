@@ -16,7 +16,7 @@ mod ranks;
 use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use rustix::process::Signal;
@@ -31,6 +31,7 @@ use crate::exit::JobFailed;
 use crate::target::Target;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
+const SUSPENDED_AFTER: Duration = Duration::from_secs(2);
 /// A launcher gives up once it has not reached the pool for this long.
 const CONTACT_LIMIT: Duration = Duration::from_secs(60);
 /// How long ranks get to exit after a signal.
@@ -76,7 +77,7 @@ pub fn run(target: &Target, args: RunArgs) -> Result<()> {
     for number in [libc::SIGINT, libc::SIGTERM] {
         signal_hook::flag::register_usize(number, signal.clone(), number as usize)?;
     }
-    let job = Arc::new(Job::new(launch, plan));
+    let job = Arc::new(Job::new(launch, plan)?);
     let agents = Agent::start_all(&job)?;
     let ended = supervise(&job, &agents, &signal);
     stop(&agents, Signal::TERM);
@@ -87,8 +88,14 @@ pub fn run(target: &Target, args: RunArgs) -> Result<()> {
 /// Returns once the job has ended, or this launcher's part in it has.
 fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Result<()> {
     let name = &job.launch.name;
+    let (mut looked_at, mut running_since) = (Instant::now(), Instant::now());
     loop {
         let (plan, silence) = job.newest();
+        // The time for which this process was suspended says nothing about the pool.
+        if std::mem::replace(&mut looked_at, Instant::now()).elapsed() > SUSPENDED_AFTER {
+            running_since = looked_at;
+        }
+        let silence = silence.min(looked_at.saturating_duration_since(running_since));
         if plan.launch != job.launch.id {
             bail!("another `saltpan run` has taken job {name} over; see `saltpan job {name}`");
         }
@@ -147,7 +154,7 @@ fn record_stop(job: &Arc<Job>, phase: Phase) {
 }
 
 fn wait_for(mut is_done: impl FnMut() -> bool) {
-    let started = std::time::Instant::now();
+    let started = Instant::now();
     while !is_done() && started.elapsed() < EXIT_GRACE {
         std::thread::sleep(LOOK_EVERY);
     }

@@ -2,7 +2,7 @@
 
 use std::io::{self, PipeReader, Read, Write};
 use std::process::Command;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,16 @@ pub struct Output {
     bar: ProgressBar,
     /// When progress was last written as a line, and what it was. `None` if it never is.
     last_line: Option<Mutex<(Instant, u64)>>,
+    /// A terminal can stall, and an agent that waited for it would be taken for lost. So a thread of
+    /// its own writes what agents have to tell.
+    news: mpsc::Sender<News>,
+}
+
+enum News {
+    Progress(Verdict),
+    Line(String),
+    /// Its sender is dropped once all before it has been written.
+    End(mpsc::Sender<()>),
 }
 
 /// The threads that copy one rank's output.
@@ -41,15 +51,33 @@ struct Shared {
 }
 
 impl Output {
-    pub fn new(is_alone: bool) -> Self {
+    pub fn start(is_alone: bool) -> io::Result<Arc<Self>> {
         let style =
             ProgressStyle::with_template("step {pos}/{len} {wide_bar} {elapsed}, {eta} left");
         let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
         let last_line = (!is_alone && bar.is_hidden()).then(|| Mutex::new((Instant::now(), 0)));
-        Self { bar, last_line }
+        let (news, waiting) = mpsc::channel();
+        let output = Arc::new(Self { bar, last_line, news });
+        let writer = output.clone();
+        std::thread::Builder::new().spawn(move || writer.tell(waiting))?;
+        Ok(output)
     }
 
-    pub fn show(&self, Verdict { progress, count, batch, .. }: Verdict) {
+    fn tell(&self, waiting: mpsc::Receiver<News>) {
+        for news in waiting {
+            match news {
+                News::Progress(verdict) => self.draw(verdict),
+                News::Line(line) => self.say(&line),
+                News::End(_done) => return self.bar.finish_and_clear(),
+            }
+        }
+    }
+
+    pub fn show(&self, verdict: Verdict) {
+        let _ = self.news.send(News::Progress(verdict));
+    }
+
+    fn draw(&self, Verdict { progress, count, batch, .. }: Verdict) {
         if batch.is_none() || count < 2 {
             return;
         }
@@ -73,12 +101,15 @@ impl Output {
             let nodes = std::collections::BTreeSet::from_iter(&plan.placement).len();
             let (nodes, steps) =
                 (count(nodes, "node"), count(restart.after_steps as usize, "step"));
-            self.say(&format!("{}; restarting on {nodes}, with {steps} committed", restart.why));
+            let line = format!("{}; restarting on {nodes}, with {steps} committed", restart.why);
+            let _ = self.news.send(News::Line(line));
         }
     }
 
     pub fn finish(&self) {
-        self.bar.finish_and_clear();
+        let (done, is_done) = mpsc::channel();
+        let _ = self.news.send(News::End(done));
+        let _ = is_done.recv();
     }
 
     fn say(&self, line: &str) {

@@ -47,6 +47,9 @@ pub struct Plan {
     pub restarts: Vec<Restart>,
     /// The restarts in a row with no step committed between them.
     pub fruitless_restarts: u32,
+    /// The nodes that those restarts have left, because other nodes of the job could not reach them.
+    #[serde(default)]
+    pub shunned: Vec<NodeId>,
     /// Without a launcher: whether rank 0 has used steps, and then exited with success.
     #[serde(default)]
     pub has_ended: bool,

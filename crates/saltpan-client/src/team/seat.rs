@@ -33,10 +33,17 @@ pub(super) struct Seat {
 impl Seat {
     /// `pool` must be a connection that the program does not use.
     pub fn take(pool: Pool, team: TeamSpec, rank: u32) -> Result<Arc<Self>> {
-        let (session, join) = (pool.session()?, TeamCall::Join { team: team.clone(), rank });
+        let mut session = pool.session()?;
+        while ask(&session, TeamCall::Join { team: team.clone(), rank })?.is_none() {
+            // The node has stopped, and has either handed this seat over or never given it.
+            let next = restart_wait::at_most(ABSENCE_LIMIT, || pool.await_session());
+            session = next.map_err(|_| Break::NodeLost(pool.node()))?;
+            if matches!(ask(&session, TeamCall::Return { team: team.clone(), rank }), Ok(Some(_))) {
+                break;
+            }
+        }
         let holder = Mutex::new(Ok(session.clone()));
         let seat = Arc::new_cyclic(|this| Self { pool, team, rank, holder, this: this.clone() });
-        seat.call(&join)?;
         session.link.renew_after_restart(seat.this.clone());
         Ok(seat)
     }

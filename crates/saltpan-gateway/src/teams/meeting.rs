@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::NodeId;
-use saltpan_proto::team::{Break, Limits, MAX_PART_BYTES};
+use saltpan_proto::team::{ABSENCE_LIMIT, Break, Limits, MAX_PART_BYTES};
 use tokio::sync::watch;
 
 use super::messages::{Branch, Entry, Place, Response, TeamId};
@@ -48,8 +48,10 @@ impl Meetings {
             Meeting { outcome: Some(Err(cause)), .. } => Response::Broken(cause.clone()),
             Meeting { ranks, .. } => Response::Waiting { joined: ranks.len() as u32 },
         };
+        // A node that is restarting must still find its place here.
+        let is_placed = matches!(response, Response::Placed(_));
         tokio::spawn(async move {
-            tokio::time::sleep(LINGER).await;
+            tokio::time::sleep(if is_placed { LINGER + ABSENCE_LIMIT } else { LINGER }).await;
             drop(meeting);
         });
         response

@@ -28,6 +28,8 @@ pub(super) enum Request {
     Invite(TeamId),
     /// The caller is handing the team to its next process. Answered by `Alive`.
     Restarting { to: u64 },
+    /// A `Register` for a home that the caller cannot reach. Answered as that is, or by `Unreachable`.
+    RegisterAt(NodeId, TeamId, Entry),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +44,7 @@ pub(super) enum Response {
     /// The node has no such team, or does not know its place in it.
     Unknown,
     Board(Option<Vec<Post>>),
+    Unreachable,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -42,6 +42,8 @@ pub(crate) struct Teams {
     by_nonce: Mutex<HashMap<u64, Weak<Team>>>,
     meetings: Meetings,
     boards: Boards,
+    /// From then on no rank joins, since the next process would not know of it.
+    is_handing_over: Mutex<bool>,
 }
 
 /// A team, for as long as it has a seat on this node. After that its key is free for another.
@@ -56,6 +58,7 @@ impl Teams {
             memory_bytes,
             meetings: Meetings::default(),
             boards: Boards::new(memory_bytes),
+            is_handing_over: Mutex::default(),
         });
         engine.network().serve(Service::Team, Arc::new(Server(Arc::downgrade(&teams))));
         teams
@@ -73,6 +76,7 @@ impl Teams {
     pub async fn hand_over(&self) -> Vec<SavedTeam> {
         let all = || Vec::from_iter(self.by_id.lock().values().filter_map(Weak::upgrade));
         join_all(all().iter().map(|held| held.0.await_step())).await;
+        *self.is_handing_over.lock() = true;
         join_all(all().iter().map(|held| held.0.hand_over())).await.into_iter().flatten().collect()
     }
 
@@ -108,6 +112,10 @@ impl Teams {
         let find = |nonce| self.by_nonce.lock().get(&nonce).and_then(Weak::upgrade);
         match request {
             Request::Register(id, entry) => self.meetings.register(id, entry).await,
+            Request::RegisterAt(home, id, entry) => {
+                let (uid, request) = (id.uid, Request::Register(id, entry));
+                self.peers.call(uid, home, &request).await.unwrap_or(Response::Unreachable)
+            }
             Request::Ping { to, broken } => {
                 find(to).map_or(Response::Unknown, |it| it.ping(broken))
             }

@@ -26,6 +26,17 @@ impl Peers {
         nodes
     }
 
+    /// The next node through which to try for `target`, or after the last, none.
+    pub fn next_relay(&self, target: NodeId, tried: Option<NodeId>) -> Option<NodeId> {
+        // Neighbours by number often share a switch, and so its faults.
+        let order = |node: NodeId| xxh3_64_with_seed(&node.0.to_le_bytes(), self.0.node().0.into());
+        let membership = self.0.membership();
+        let serving = membership.members.iter().filter(|(_, member)| member.state.serves());
+        let others =
+            serving.map(|(&node, _)| node).filter(|&it| it != target && it != self.0.node());
+        others.filter(|&it| Some(order(it)) > tried.map(order)).min_by_key(|&it| order(it))
+    }
+
     /// This node's standing in the pool. To a job, one that only keeps the directory is drained.
     pub fn own_state(&self) -> Option<(NodeState, Incarnation)> {
         let membership = self.0.membership();

@@ -62,13 +62,10 @@ impl Seat {
     ) -> Result<TeamReply> {
         match call {
             TeamCall::Join { team, rank } => {
-                let mut seat = self.0.lock();
-                if seat.is_some() || rank >= team.size {
-                    return Err(Error::BadValue(format!("this connection cannot be rank {rank}")));
+                if !self.join(teams, checked(uid, team)?, rank, share)? {
+                    // The rank asks the next process.
+                    std::future::pending::<()>().await;
                 }
-                let held = teams.hold(checked(uid, team)?);
-                held.0.join(rank)?;
-                *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
                 Ok(TeamReply::Done)
             }
             TeamCall::Return { team, rank } => {
@@ -137,6 +134,20 @@ impl Seat {
                 board::post(&teams.peers, request).await.map(TeamReply::Board)
             }
         }
+    }
+
+    /// False if the node is handing its teams over.
+    fn join(&self, teams: &Teams, id: TeamId, rank: u32, share: &Arc<UserShare>) -> Result<bool> {
+        let (mut seat, is_handing_over) = (self.0.lock(), teams.is_handing_over.lock());
+        if seat.is_some() || rank >= id.spec.size {
+            return Err(Error::BadValue(format!("this connection cannot be rank {rank}")));
+        }
+        if !*is_handing_over {
+            let held = teams.hold(id);
+            held.0.join(rank)?;
+            *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
+        }
+        Ok(!*is_handing_over)
     }
 
     /// A connection that has not joined belongs to a rank whose node has restarted.

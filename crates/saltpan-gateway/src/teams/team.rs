@@ -41,7 +41,7 @@ pub(crate) struct SavedTeam {
     pub(super) id: TeamId,
     nonce: u64,
     ranks: BTreeSet<u32>,
-    place: Place,
+    place: Option<Place>,
     rounds: SavedRounds,
     notes: Notes,
 }
@@ -75,8 +75,10 @@ pub(super) struct Team {
     broken: SetOnce<Break>,
     rounds: Mutex<Rounds>,
     notes: Mutex<Notes>,
-    /// Made when the first rank asks for it. The node never touches it.
-    table: Mutex<Option<Arc<File>>>,
+    /// Made when the first rank asks for it. The node never touches it. With how many have it.
+    table: Mutex<Option<(Arc<File>, usize)>>,
+    /// The ranks of this node that have begun their first call.
+    calling: watch::Sender<BTreeSet<u32>>,
     /// The ranks of the node's last process that have not returned.
     vacant: Mutex<BTreeSet<u32>>,
     /// The team is to come to rest at the next verdict.
@@ -107,6 +109,7 @@ impl Team {
             rounds: Mutex::default(),
             notes: Notes { heard, ..Notes::default() }.into(),
             table: Mutex::default(),
+            calling: watch::Sender::default(),
             vacant: Mutex::default(),
             is_stopping: SetOnce::new(),
             is_at_rest: SetOnce::new(),
@@ -116,7 +119,7 @@ impl Team {
                 nonce,
                 vacant: ranks.clone().into(),
                 ranks: watch::Sender::new(ranks),
-                place: place.into(),
+                place: SetOnce::new_with(place),
                 rounds: Mutex::new(rounds.into()),
                 notes: Notes { restart_at: Some(Instant::now()), ..notes }.into(),
                 ..team
@@ -140,21 +143,23 @@ impl Team {
         }
     }
 
-    /// Brings the team to rest. One that is broken, or has not formed, is not handed over.
+    /// Brings the team to rest. One that is broken is not handed over.
     pub async fn hand_over(&self) -> Option<SavedTeam> {
-        let place = self.place.get()?.clone();
         let rounds = {
             let rounds = self.rounds.lock();
             self.come_to_rest(&rounds).then(|| rounds.save())?
         };
         // Some ranks would meet in this process's table, and the rest in the next one's.
-        if rounds.number == 0 && self.table.lock().is_some() {
+        let at_table = self.table.lock().as_ref().map(|it| it.1);
+        if at_table.is_some_and(|ranks| ranks < self.local_ranks()) {
             return None;
         }
+        let place = self.place.get().cloned();
         let warn = async |Branch { node, nonce: to }| {
             self.peers.call(self.id.uid, node, &Request::Restarting { to }).await
         };
-        let _ = timeout(PROMPT_ANSWER, join_all(place.neighbours().map(warn))).await;
+        let neighbours = Vec::from_iter(place.iter().flat_map(Place::neighbours));
+        let _ = timeout(PROMPT_ANSWER, join_all(neighbours.into_iter().map(warn))).await;
         let (ranks, notes) = (self.ranks.borrow().clone(), *self.notes.lock());
         Some(SavedTeam { id: self.id.clone(), nonce: self.nonce, ranks, place, rounds, notes })
     }
@@ -202,10 +207,11 @@ impl Team {
         }
         let make =
             || crate::shared_memory::create_sealed("saltpan-team", TABLE_BYTES).map(Arc::new);
-        let file = table.clone().map_or_else(make, Ok).map_err(|error| {
+        let (file, ranks) = table.clone().unzip();
+        let file = file.map_or_else(make, Ok).map_err(|error| {
             Error::Unavailable(format!("the node cannot make a team's shared memory: {error}"))
         })?;
-        Ok(table.insert(file).clone())
+        Ok(table.insert((file, ranks.unwrap_or(0) + 1)).0.clone())
     }
 
     pub fn invite(&self) {
@@ -217,7 +223,18 @@ impl Team {
     }
 
     pub async fn formed(&self, rank: u32) -> Result<Formed, Break> {
+        self.calling.send_modify(|it| _ = it.insert(rank));
         let limits = self.form().await?.limits;
+        // The ranks fetch their table together, since it cannot be handed over while only some have it.
+        let (mut calling, all) = (self.calling.subscribe(), self.local_ranks());
+        tokio::select! {
+            biased;
+            _ = calling.wait_for(|it| it.len() == all) => {}
+            cause = self.broken.wait() => return Err(cause.clone()),
+        }
+        if self.is_at_rest.initialized() {
+            std::future::pending::<()>().await;
+        }
         let ranks = self.ranks.borrow();
         let local_rank = ranks.range(..rank).count() as u32;
         Ok(Formed { limits, local_rank, local_ranks: ranks.len() as u32 })
@@ -402,7 +419,7 @@ impl Team {
         if let Some(place) = self.place.get() {
             return self.watch_all(place).await;
         }
-        // All homes give the same places. If one link is cut, some home still hears from every node.
+        // All homes give the same places. A node that cannot reach one goes through other nodes.
         let mut meetings = FuturesUnordered::from_iter((0..HOMES).map(|nth| self.register(nth)));
         while let Some(found) = meetings.next().await {
             let Some(place) = found else { continue };
@@ -422,6 +439,7 @@ impl Team {
             cause = self.broken.wait() => if *cause == Break::Superseded { return None },
         }
         let branch = Branch { node: self.peers.0.node(), nonce: self.nonce };
+        let mut relay = None;
         loop {
             sleep(JOIN_PAUSE).await;
             let is_last = Arc::strong_count(self) == 1 || self.place.initialized();
@@ -431,11 +449,14 @@ impl Team {
                 broken: self.broken.get().filter(|_| !self.place.initialized()).cloned(),
                 memory_bytes: self.memory_bytes,
             };
-            let request = Request::Register(self.id.clone(), entry);
             let homes = self.peers.homes(&self.id);
             let home = homes.get(nth).or(homes.first()).copied().unwrap_or(branch.node);
+            let request = match relay {
+                None => Request::Register(self.id.clone(), entry),
+                Some(_) => Request::RegisterAt(home, self.id.clone(), entry),
+            };
             let response = tokio::select! {
-                response = self.peers.call(self.id.uid, home, &request) => response,
+                response = self.peers.call(self.id.uid, relay.unwrap_or(home), &request) => response,
                 _ = ranks.changed() => continue,
             };
             match response {
@@ -446,6 +467,7 @@ impl Team {
                     continue;
                 }
                 Some(Response::Broken(cause)) => drop(self.fail(cause)),
+                None | Some(Response::Unreachable) => relay = self.peers.next_relay(home, relay),
                 _ => {}
             }
             if is_last {
