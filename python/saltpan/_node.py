@@ -15,32 +15,35 @@ from saltpan._access import checked_mode
 from saltpan._client import Client
 from saltpan._revision import Revision
 from saltpan._submitted import keep_while_submitted
-from saltpan.attributes import Attributes, Edit
+from saltpan.attributes import Attributes, Edit, note_changes
 from saltpan.errors import Conflict, NotFound
 
 InfoT = TypeVar("InfoT", _native.ArrayInfo, _native.GroupInfo)
 
 
 class Pin:
-    """A version that a snapshot's arrays share, and what keeps it, if the snapshot has no name."""
+    """A version that a snapshot's arrays share, and what keeps it, if the snapshot has no name.
+
+    Attributes:
+        place: After how many loops a job took it, if a restart must find the same bytes in it.
+    """
 
     def __init__(self, version: int, held: _native.Pin | None = None) -> None:
         self.version = version
         self.held = held
-        if held:
-            _native.note_pin(version)
+        self.place = _native.note_pin(version) if held else None
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self.held:
             keep_while_submitted(self)
-            return _kept_elsewhere, (self.version,)
-        return Pin, (self.version,)
+        return _kept_elsewhere, (self.version, self.place)
 
 
-def _kept_elsewhere(version: int) -> Pin:
-    """A copy of a nameless snapshot's pin, whose reads a job must watch as it does its own."""
-    _native.note_pin(version)
-    return Pin(version)
+def _kept_elsewhere(version: int, place: int | None = None) -> Pin:
+    """A copy of a pin, whose reads a job watches as it does the original's."""
+    pin = Pin(version)
+    pin.place = place
+    return pin
 
 
 class Node(Generic[InfoT]):
@@ -77,7 +80,7 @@ class Node(Generic[InfoT]):
     def attrs(self) -> Attributes:
         """Its attributes: `temp.attrs["units"] = "K"` is saved at once, for everyone."""
         values = _encoding.decode_attrs(self._describe().attrs)
-        return Attributes(values, self._edit_attrs, self._id)
+        return Attributes(values, self._edit_attrs, (self._id, self.name))
 
     @attrs.setter
     def attrs(self, values: Mapping[str, Any]) -> None:
@@ -137,6 +140,7 @@ class Node(Generic[InfoT]):
             revision.set_attrs(self.name, new := _encoding.encode_attrs(values), replacing=old)
             with contextlib.suppress(Conflict):
                 revision.commit()
+                note_changes((self._id, self.name), old, new)
                 return _encoding.decode_attrs(new)
 
     def _set_access(self, **access: int | None) -> None:

@@ -67,8 +67,10 @@ class Array(Node[_native.ArrayInfo]):
     @property
     def shape(self) -> tuple[int, ...]:
         """Its newest shape: appends grow axis 0. In a snapshot, the shape that it had then."""
-        _native.admit_length_read(self._id, self.name, self.version)
-        return tuple(self._describe().shape)
+        shape = tuple(self._describe().shape)
+        pin = (self._pin.version, self._pin.place) if self._pin else None
+        _native.admit_length_read(self._id, self.name, shape[0] if shape else 0, pin)
+        return shape
 
     @property
     def size(self) -> int:

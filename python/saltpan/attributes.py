@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any
 
-from saltpan import _native
+from saltpan import _encoding, _native
 
 Edit = Callable[[dict[str, Any]], object]
 
@@ -16,14 +16,15 @@ class Attributes(MutableMapping[str, Any]):
     """
 
     def __init__(
-        self, values: dict[str, Any], save: Callable[[Edit], dict[str, Any]], owner: int
+        self, values: dict[str, Any], save: Callable[[Edit], dict[str, Any]], owner: tuple[int, str]
     ) -> None:
         self._owner = owner
         self._values = values
         self._save = save
 
     def __getitem__(self, name: str) -> Any:
-        _native.admit_attribute_read(self._owner, ascii(name))
+        if _native.watches_inputs():
+            _native.admit_attribute_read(*self._owner, ascii(name), _text(self._values, name))
         return self._values[name]
 
     def __iter__(self) -> Iterator[str]:
@@ -37,29 +38,35 @@ class Attributes(MutableMapping[str, Any]):
 
     def __delitem__(self, name: str) -> None:
         self._values = self._save(lambda values: values.pop(name))
-        self._note_changes(name)
 
     def update(self, other: Any = (), /, **more: Any) -> None:
         """Set several attributes in one atomic change."""
         changes = dict(other, **more)
         self._values = self._save(lambda values: values.update(changes))
-        self._note_changes(*changes)
 
     def clear(self) -> None:
         """Delete them in one atomic change."""
-        self._note_changes(*self._values)
         self._values = self._save(dict.clear)
-
-    def _note_changes(self, *names: str) -> None:
-        for name in names:
-            _native.note_attribute_change(self._owner, ascii(name))
 
     def copy(self) -> dict[str, Any]:
         """A plain dict, whose changes are not saved."""
-        return dict(self._values)
+        return dict(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return dict, (self._values,)
+        return dict, (dict(self),)
 
     def __repr__(self) -> str:
         return repr(self._values)
+
+
+def note_changes(owner: tuple[int, str], old: str, new: str) -> None:
+    """Tell a job's guard which attributes the program has changed, given both encodings."""
+    if _native.may_restart():
+        before, after = map(_encoding.decode_attrs, (old, new))
+        for name in before | after:
+            if (text := _text(after, name)) != _text(before, name):
+                _native.note_attribute_change(*owner, ascii(name), text)
+
+
+def _text(values: dict[str, Any], name: str) -> str | None:
+    return _encoding.encode_attrs({name: values[name]}) if name in values else None

@@ -39,6 +39,8 @@ class Snapshot(Mapping[str, Array]):
         self.name = name
         self.version = pin.version
         self._pin = pin
+        if name is not None and _native.watches_inputs():
+            _native.note_input(f"the snapshot {name!a}", pin.version)
         self._arrays = {info.name: Array(pool, info, pin) for info in listing.arrays}
         self.groups = {info.name: picklable(info) for info in listing.groups}
         self._ancestors = {info.name: picklable(info) for info in listing.ancestors}

@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from saltpan import _native
 from saltpan._repeatable import repeatable
+from saltpan._restarts import files
 from saltpan._restarts.stack import Maker, Stack
 from saltpan._restarts.variables import Variables
 from saltpan._team_state import State
@@ -31,6 +32,10 @@ _STATE_KEY = "python"
 
 _joined: dict[int, Team] = {}
 """By process id, since a forked child is not its parent's rank."""
+
+# A program may read its inputs before it joins its team.
+if _native.may_restart():
+    files.watch()
 
 
 def team() -> Team:
@@ -67,11 +72,26 @@ class Team:
         size: The number of ranks.
     """
 
+    # Its dict has only what the program adds, which a restart checks like any variable.
+    __slots__ = (
+        "__dict__",
+        "__weakref__",
+        "_native",
+        "_state",
+        "_unloaded_state",
+        "_variables",
+        "rank",
+        "size",
+    )
+
     def __init__(self, native: _native.Team) -> None:
         self._native = native
         self._state = State(None)
         self._unloaded_state = native.state(_STATE_KEY)
-        self._variables = Variables(native, self._state) if native.may_be_restarted() else None
+        is_checked = native.may_be_restarted()
+        if is_checked:
+            files.watch()
+        self._variables = Variables(native, self._state, vars(self)) if is_checked else None
         native.set_variables("checked")
         self.rank, self.size = native.rank, native.size
 
@@ -126,8 +146,9 @@ class Team:
             result = self._native.allreduce_number(array.item(), op)
             return (np.float64 if isinstance(result, float) else dtype.type)(result)
         sent = _NATIVE.get(dtype, _WIDEST[dtype.kind])
-        data = self._native.allreduce(array.astype(sent, copy=False).tobytes(), sent, op)
-        return np.frombuffer(data, sent).astype(dtype).reshape(array.shape)
+        copy = array.astype(sent, order="C")  # NumPy's memory can spill, unlike that of `bytes`.
+        self._native.allreduce(copy.reshape(-1).view(np.uint8).data, sent, op)
+        return copy.astype(dtype, copy=False)
 
     def steps(self, count: int) -> Iterator[Step]:
         """A loop of `count` steps, from the first that this job has not committed.
@@ -179,6 +200,7 @@ class Team:
         is_interactive, at_start = self.size == 1 and hasattr(sys, "ps1"), None
         is_checked = self._native.may_be_restarted() and not is_interactive
         stack = Stack(sys._getframe(), maker) if is_checked else None
+        cleared = files.enter_loop()
         has_run = self._native.begin_loop(_connection(), count, stack.identity() if stack else 0)
         is_committed = False
 
@@ -193,7 +215,7 @@ class Team:
         try:
             self._load_state()
             if stack and self._variables:
-                self._variables.enter(stack)
+                self._variables.enter(stack, cleared)
             self._state.enter_loop()
             if has_run:
                 self._state.restore(self._native.state(_STATE_KEY))
@@ -216,6 +238,7 @@ class Team:
         finally:
             if stack and self._variables and is_committed and self._is_own():
                 self._variables.leave(stack)
+            files.leave_loop()
             self._native.leave_loop()
             if is_interactive and self._native.drop_loop() and at_start:
                 self._state.restore(at_start)

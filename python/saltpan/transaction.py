@@ -311,9 +311,13 @@ class Transaction(_native.Scope, Generic[Views_co]):
             self._begun, self._result = None, result
         connection = self._pool._connection()
         at = next(iter(versions), None)
+        pins = (getattr(declared.array, "_pin", None) for declared in self._ranges)
+        place = at and min((it.place for it in pins if it and it.place is not None), default=None)
 
         def begin(timeout: float | None) -> _native.Transaction:
-            return connection.begin(self._ranges, at, timeout, self._batch, self._may_defer_lock)
+            return connection.begin(
+                self._ranges, at, timeout, self._batch, self._may_defer_lock, place
+            )
 
         locks = any(each.intent in ("write", "update") for each in self._ranges)
         native = without_holding_a_thread(begin, self._timeout) if locks else begin(self._timeout)

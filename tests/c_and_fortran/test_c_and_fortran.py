@@ -249,6 +249,27 @@ def test_a_team_is_carried_on_only_once_it_is_declared_restartable(
     assert pool.open("sums")[:].tolist() == [3 + 9 + 18 + 30] * 3
 
 
+@pytest.mark.parametrize(
+    ("key", "step"),
+    [("day", 1), ("day", 0), ("other", 1)],
+    ids=["changed", "uncommitted", "control"],
+)
+def test_a_restarted_team_does_not_read_its_steps_attribute(
+    build, stand_ins, pool, monkeypatch, key, step
+):
+    u, program = pool.create("u", 1, attrs={"day": 0}), build("tests/native/team_attribute.c")
+    command = "run", "--ranks", 1, "--name", f"{key}-{step}", "--", program, key, step
+    monkeypatch.setenv("FIRST_RUN", "1")
+    assert stand_ins.command(*command, check=False).returncode == 9
+    monkeypatch.delenv("FIRST_RUN")
+    again = stand_ins.command(*command, check=False)
+    if key == "day":
+        assert again.returncode != 0
+        assert 'reads the attribute "day"' in again.stderr
+    else:
+        assert (again.returncode, u.attrs[key]) == (0, 3)
+
+
 def test_the_c_example_of_a_team(build, stand_ins, pool):
     stand_ins.command("run", "--ranks", 4, "--", build("examples/heat_team.c"), 101, 30)
     np.testing.assert_array_equal(pool.open("heat/plate")[:], heated_plate(101, 30))

@@ -41,7 +41,6 @@ def test_two_jobs_that_sum_inside_their_transactions_end(start_pool, case: str) 
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("JOB7", shows="often")
 @pytest.mark.parametrize("pause_s", [65, 20], ids=["over a minute", "control"])
 def test_a_suspended_job_goes_on(start_pool, public_dir: Path, pause_s: int) -> None:
     stand_ins = start_pool(5, memory="512MiB")
@@ -69,7 +68,6 @@ def test_a_suspended_job_goes_on(start_pool, public_dir: Path, pause_s: int) -> 
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("JOB9")
 @pytest.mark.parametrize("keys", [b"\x13", b""], ids=["Ctrl-S", "control"])
 def test_a_stalled_terminal_loses_no_node(start_pool, public_dir: Path, keys: bytes) -> None:
     stand_ins = start_pool(5, memory="512MiB")
@@ -107,7 +105,6 @@ def test_a_stalled_terminal_loses_no_node(start_pool, public_dir: Path, keys: by
             job.kill()
 
 
-@pytest.mark.open_bug("JOB10", shows="often")
 @pytest.mark.parametrize("rows", [135, 8], ids=["whole", "control"])
 def test_a_sum_of_half_a_nodes_memory_spills(start_pool, rows: int) -> None:
     code = """
@@ -127,20 +124,17 @@ def _run_beside_cut_links(scenario: str, folder: Path, links: int) -> int:
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("LED6", shows="often")
 @pytest.mark.parametrize("links", [2, 1], ids=["two", "control"])
 def test_jobs_start_while_a_node_is_cut_off_from_some(public_dir: Path, links: int) -> None:
     assert _run_beside_cut_links("starting", public_dir, links) == 0
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("KN11", shows="often")
 @pytest.mark.parametrize("links", [2, 1], ids=["two", "control"])
 def test_a_job_leaves_the_node_that_is_cut_off_from_some(public_dir: Path, links: int) -> None:
     assert _run_beside_cut_links("running", public_dir, links) == 0
 
 
-@pytest.mark.open_bug("KN14", shows="often")
 @pytest.mark.parametrize("case", ["restarted", "control"])
 def test_a_team_that_is_forming_outlives_a_restart(
     start_pool, usual_restart_wait: None, case: str
@@ -155,15 +149,43 @@ def test_a_team_that_is_forming_outlives_a_restart(
     assert [first.finish(), second.finish()] == ["2", "2"]
 
 
-@pytest.mark.open_bug("KN17")
+def test_a_team_outlives_a_restart_while_one_of_a_nodes_ranks_has_made_no_call(
+    start_pool, usual_restart_wait: None, public_dir: Path
+) -> None:
+    stand_ins, go = start_pool(5), public_dir / "go"
+    code = f"""
+        import os, time
+        print("joined", flush=True)
+        while team.rank == 1 and not os.path.exists({str(go)!r}):
+            time.sleep(0.01)
+        print(team.allreduce(1))
+    """
+    ranks = as_by_srun(stand_ins, [1, 1, 2], code, SLURM_JOB_ID=7)
+    assert [rank.hear() for rank in ranks] == ["joined"] * 3
+    time.sleep(1)
+    stand_ins.stop(1)
+    stand_ins.up()
+    go.touch()
+    assert [rank.finish() for rank in ranks] == ["3"] * 3
+
+
 @pytest.mark.parametrize("name", [".jobs-0", "other"], ids=["taken", "control"])
 def test_a_stranger_cannot_keep_a_user_from_running_jobs(
     start_pool, second_user: int, name: str
 ) -> None:
     stand_ins = start_pool(3)
-    code = (
-        f"import contextlib\nwith contextlib.suppress(saltpan.Error): pool.create_group({name!r})"
-    )
+    code = f"""
+        import contextlib
+        pool.create("mine", 1)
+        for take in (
+            pool.create_group,
+            lambda name: pool.create(name, 1),
+            lambda name: pool.create(name + "/below", 1),
+            lambda name: pool.move("mine", name),
+        ):
+            with contextlib.suppress(saltpan.PermissionDenied, saltpan.AlreadyExists):
+                take({name!r})
+    """
     stand_ins.run(0, code, uid=second_user)
     with launched(stand_ins, 1, python("for step in team.steps(1): print('made')")) as job:
         assert job.finish() == "made"

@@ -26,6 +26,25 @@ ALIAS = "total = team.state['total'] = np.zeros(2)\n"
 OPENED = """import xarray
 xarray.Dataset({"v": ("time", [1.0])}, {"time": np.zeros(1, "M8[ns]")}).to_netcdf("given.nc")
 given = xarray.open_dataset("given.nc")"""
+JOIN = "if step.number: {a}[0] += 1\nelse: {b} = {a}"
+FILES = """import netCDF4
+for n in range(4):
+    with netCDF4.Dataset(f"{n}.nc", "w") as nc: nc.n = 2**n
+"""
+YEARS = (
+    ALIAS
+    + """seen = []
+def note(): seen.append(total[0])
+def run(year, a):
+    {before}
+    for step in team.steps(2):
+        moment()
+        a += 1
+for year in range(3):
+    run(year, total)
+    {between}
+result([total, seen])"""
+)
 
 # Each has what its refusal must name.
 REFUSED = {
@@ -210,6 +229,67 @@ REFUSED = {
             "float(first['u'][0])",
         ),
     ),
+    "one object for two": ("`b`", adding("a, b = [0], [0]", JOIN.format(a="a", b="b"), "b[0]")),
+    "one object in a dict": (
+        "`d`",
+        adding("d = {'a': [0], 'b': [0]}", JOIN.format(a="d['a']", b="d['b']"), "d['b'][0]"),
+    ),
+    "two objects for one": (
+        "`a`",
+        adding("a = b = np.zeros(1)", "a += step.number\nb = b.copy()", "b[0]"),
+    ),
+    "map over years": (
+        "`total`",
+        """
+        total = team.state["total"] = np.zeros(1)
+        def run(year):
+            for step in team.steps(2):
+                moment()
+                total[:] += 1
+            return total[0]
+        result(list(map(run, range(3))))
+        """,
+    ),
+    "function between loops": ("`total`", YEARS.format(before="", between="note()")),
+    "start of the next call": ("`total`", YEARS.format(before="seen.append(a[0])", between="")),
+    "attribute of the team": ("`team.day`", adding("team.day = 0", "team.day += 1", "team.day")),
+    "netCDF handle": (
+        "`nc`",
+        adding(
+            FILES + "nc = netCDF4.Dataset('0.nc')",
+            "n = nc.n\nnc = netCDF4.Dataset(f'{step.number + 1}.nc')",
+            "n",
+        ),
+    ),
+    "netCDF output": (
+        "`v`",
+        loop(
+            "import netCDF4; nc = netCDF4.Dataset('out.nc', 'w'); nc.createDimension('t', 3)\n"
+            "v = nc.createVariable('v', 'f8', 't')",
+            "v[step.number] = 1",
+            "v[:]",
+        ),
+    ),
+    "Zarr in memory": (
+        "`z`",
+        loop("import zarr; z = zarr.zeros(3)", "z[step.number] = 1", "z[:]"),
+    ),
+    "Zarr made anew": (
+        "out.zarr",
+        loop(
+            "import zarr; z = zarr.open('out.zarr', mode='w', shape=3)",
+            "z[step.number] = 1",
+            "z[:]",
+        ),
+    ),
+    "file made anew": (
+        "rows",
+        loop(
+            "with open('rows', 'w') as f: f.write('head')",
+            "with open('rows', 'a') as f: f.write('row')",
+            "open('rows').read()",
+        ),
+    ),
     "key that goes": (
         "'x' with `in`",
         loop(
@@ -223,7 +303,7 @@ REFUSED = {
         adding("for step in team.once(): team.state['x'] = 1\nn = len(team.state)", "", "n"),
     ),
 }
-UNFORESEEN = ["deep name", "late import", "snapshot"]
+UNFORESEEN = ["deep name", "late import", "snapshot", "Zarr made anew"]
 
 # An undisturbed run cannot know that a restart will take another way.
 OTHER_LOOPS = {
@@ -257,6 +337,16 @@ OTHER_LOOPS = {
                 team.state[year] = 1
         result(sorted(team.state))
         """,
+    **{
+        f"years left to {name}": "def run(year):\n"
+        " for step in team.once(): moment(); team.state[year] = 1\n"
+        f"left = [it for it in range(4) if it not in team.state]\n{driver}\n"
+        "result(sorted(team.state))"
+        for name, driver in [
+            ("map", "list(map(run, left))"),
+            ("pop", "while left: run(left.pop())"),
+        ]
+    },
     "output named by a listing": loop(
         ARRAYS + "u = pool.create(f'{home}/{len(pool.list(home))}', 1)", GROW, "u[0]"
     ),
@@ -337,6 +427,48 @@ CARRIED_ON = {
     "one name in two loops": loop(
         ALIAS + "def add(): total[:] += 1\nfor step in team.steps(2): add()", "add()", "total"
     ),
+    "a function for each year": YEARS.format(before="", between=""),
+    "calls between the years": YEARS.format(before="n = abs(year)", between="seen.append(year)"),
+    "calls between two loops": loop(
+        ALIAS + "def add(): total[:] += 1\nfor step in team.steps(2): add()\ntime.sleep(0)",
+        "add()",
+        "total",
+    ),
+    "a method for each year": """
+        class Model:
+            def __init__(self):
+                self.team, self.days = team, 2
+                self.total = team.state["total"] = np.zeros(1)
+            def run(self, year):
+                for step in self.team.steps(self.days):
+                    moment()
+                    self.total += year
+        def main():
+            model = Model()
+            for year in range(3):
+                model.run(year)
+            result(model.total)
+        main()
+        """,
+    "map": "def run(year):\n for step in team.steps(2): moment(); team.state[year] = 1\n"
+    "list(map(run, range(2)))\nresult(team.state)",
+    "views": adding(
+        "a = np.ones(4); b, c = a[1:], [a]", "d = a[step.number :]", "b[0] + c[0] + d[0]"
+    ),
+    "read back, at first a view": loop(
+        "points = np.ones(4); c = team.state.get('c', points[:2])",
+        "c = team.state['c'] = c + points[2:]",
+        "c",
+    ),
+    "constant on the team": adding("team.rate = 2", "", "team.rate"),
+    "handles of inputs": adding(
+        FILES + "import zarr; nc, z = netCDF4.Dataset('1.nc'), zarr.ones(3)", "", "nc.n + z[0]"
+    ),
+    "file made in a step": loop(
+        "for step in team.once(): open('rows', 'w').close()",
+        "with open('rows', 'a') as f: f.write('row')",
+        "open('rows').read()",
+    ),
     "print after finish": adding("", "", "1").replace(
         "\nmoment", "\n    if step.number:\n        step.finish(); print(end=str()); break\nmoment"
     ),
@@ -394,7 +526,6 @@ def test_a_program_that_loses_nothing_is_carried_on_from_every_step(stand_ins, p
     assert "cannot be restarted" not in trial.warnings
 
 
-@pytest.mark.open_bug("RUN4", cases=["uncommitted"])
 @pytest.mark.parametrize(
     ("key", "then"),
     [("day", ""), ("day", "moment()"), ("other", "")],
@@ -406,7 +537,6 @@ def test_an_attribute_that_steps_keep_up_to_date_is_not_read_again(stand_ins, po
     assert bool(trials(stand_ins, program)[0].refusals()) == (key == "day")
 
 
-@pytest.mark.open_bug("RUN6", shows="often")
 @pytest.mark.parametrize("first", ["pool.snapshot(v.name)", ""], ids=["two", "control"])
 def test_a_snapshot_is_judged_by_its_own_place(stand_ins, pool, first):
     set_up = f"{ARRAYS}{first}\nfor step in team.once():\n{textwrap.indent(GROW, ' ')}"
@@ -414,7 +544,6 @@ def test_a_snapshot_is_judged_by_its_own_place(stand_ins, pool, first):
     assert trials(stand_ins, program)[0].refusals() == []
 
 
-@pytest.mark.open_bug("RUN7")
 @pytest.mark.parametrize("years", [2, 1], ids=["two", "control"])
 def test_a_name_for_the_state_may_serve_a_function_for_each_year(stand_ins, pool, years):
     program = f"""
@@ -430,7 +559,6 @@ def test_a_name_for_the_state_may_serve_a_function_for_each_year(stand_ins, pool
     assert trials(stand_ins, program)[0].refusals() == []
 
 
-@pytest.mark.open_bug("KN47")
 @pytest.mark.parametrize("saved", ["1 + requeues", "1"], ids=["edited", "control"])
 def test_a_file_that_is_edited_before_a_restart_gives_no_mixed_answer(stand_ins, pool, saved):
     edit = (

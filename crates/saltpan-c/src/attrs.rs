@@ -3,7 +3,7 @@
 use std::ffi::{c_char, c_int};
 
 use indexmap::IndexMap;
-use saltpan_client::Pool;
+use saltpan_client::{Pool, team};
 use saltpan_proto::{ArrayId, Conflict, Edit, Error, Expected, Reason, Result, Revision};
 use serde_json::value::{RawValue, to_raw_value};
 
@@ -47,7 +47,10 @@ fn set(pool: &Pool, name: &str, key: &str, value: Option<Box<RawValue>>) -> Resu
         let expected = vec![Expected::named(id, name)];
         match pool.change(Revision { expected, ..Revision::of([edit]) }.into()) {
             Err(error) if error.reason() == Some(Reason::Conflict(Conflict::Changed)) => {}
-            changed => return changed,
+            changed => {
+                let (key, value) = (format!("{key:?}"), value.as_deref().map(RawValue::get));
+                return changed.map(|()| team::note_attribute_change((id, name), &key, value));
+            }
         }
     }
 }
@@ -97,9 +100,12 @@ unsafe extern "C" fn saltpan_get_attr(
         // SAFETY: the header's contract.
         let (name, key, out) =
             unsafe { (text(name, "name")?, text(key, "key")?, buffer(json, room_bytes, "json")?) };
-        let attrs = parse(name, &look_up(required(pool, "pool")?, name)?.1)?;
+        let (id, attrs) = look_up(required(pool, "pool")?, name)?;
+        let attrs = parse(name, &attrs)?;
+        let value = attrs.get(key).map(|it| it.get());
+        team::admit_attribute_read((id, name), &format!("{key:?}"), value)?;
         let missing = || Error::NotFound(format!("{name:?} has no attribute {key:?}"));
-        let value = attrs.get(key).ok_or_else(missing)?.get().as_bytes();
+        let value = value.ok_or_else(missing)?.as_bytes();
         if let Some(out) = out.get_mut(..=value.len()) {
             out.copy_from_slice(&[value, &[0]].concat());
         } else if room_bytes > 0 {

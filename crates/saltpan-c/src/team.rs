@@ -100,8 +100,7 @@ unsafe extern "C" fn saltpan_allreduce(
             reduction.ok_or(Error::BadValue("bad op: use sum, prod, min or max".into()))?;
         // SAFETY: the header's contract.
         let values = unsafe { buffer(values, product(count, element.bytes())?, "values") }?;
-        let result = required(team, "team")?.allreduce(values, element, *reduction)?;
-        receive(values, &result)
+        required(team, "team")?.allreduce(values, element, *reduction)
     })
 }
 

@@ -204,7 +204,8 @@ impl Connection {
         waiting(py, || self.pool.batch()).map(|batch| Transaction::new(batch.into()))
     }
 
-    #[pyo3(signature = (ranges, at, timeout, batch=None, may_defer_lock=false))]
+    #[pyo3(signature = (ranges, at, timeout, batch=None, may_defer_lock=false, place=None))]
+    #[expect(clippy::too_many_arguments, reason = "Python names them")]
     fn begin(
         &self,
         py: Python<'_>,
@@ -213,12 +214,15 @@ impl Connection {
         timeout: Option<f64>,
         batch: Option<&str>,
         may_defer_lock: bool,
+        place: Option<u64>,
     ) -> PyResult<Transaction> {
         let ranges = ranges.into_iter().map(RangeArg::declare).collect::<PyResult<Vec<_>>>()?;
         let (at, timeout) = (at.map(Version), call::timeout(timeout)?);
         let begin = || {
             let batch = batch.map(str::parse).transpose()?;
-            self.pool.begin(&ranges, BeginOptions { at, timeout, batch, may_defer_lock })
+            let options = BeginOptions { at, timeout, batch, may_defer_lock };
+            let txn = self.pool.begin(&ranges, options)?;
+            saltpan_client::team::admit_pinned_read(&self.pool, place, &ranges, &txn).map(|()| txn)
         };
         waiting(py, begin).map(Transaction::new)
     }

@@ -63,6 +63,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(team::admit_key_read, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_key_change, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_pin, module)?)?;
+    module.add_function(wrap_pyfunction!(team::note_input, module)?)?;
+    module.add_function(wrap_pyfunction!(team::watches_inputs, module)?)?;
+    module.add_function(wrap_pyfunction!(team::may_restart, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_attribute_read, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_attribute_change, module)?)?;
     module.add_function(wrap_pyfunction!(team::hash_bytes, module)?)?;

@@ -54,21 +54,30 @@ impl Team {
         waiting(py, || self.0.allgather(data))
     }
 
-    fn allreduce(&self, py: Python<'_>, data: &[u8], dtype: &str, op: &str) -> PyResult<Vec<u8>> {
+    fn allreduce(&self, py: Python<'_>, data: PyBuffer<u8>, dtype: &str, op: &str) -> PyResult<()> {
         let (element, reduction) = (named(dtype)?, named(op)?);
+        let data: &mut [u8] = match data.len_bytes() {
+            0 => &mut [],
+            // SAFETY: the buffer has this many bytes, is kept until the function returns, and is the
+            // caller's own copy.
+            len if data.is_c_contiguous() && !data.readonly() => unsafe {
+                std::slice::from_raw_parts_mut(data.buf_ptr().cast(), len)
+            },
+            _ => return Err(PyValueError::new_err("the bytes are not contiguous and writable")),
+        };
         waiting(py, || self.0.allreduce(data, element, reduction))
     }
 
     fn allreduce_number(&self, py: Python<'_>, value: NumberArg, op: &str) -> PyResult<NumberArg> {
         let reduction: Reduction = named(op)?;
-        let own = Number::to_le_bytes(match value {
+        let mut own = Number::to_le_bytes(match value {
             NumberArg::Float(value) => Number::Float(value.bind(py).value()),
             NumberArg::Integer(value) => Number::Integer(value),
         });
-        let result = waiting(py, || self.0.allreduce(&own, Element::Number, reduction))?;
-        match result.try_into().map(Number::from_le_bytes) {
-            Ok(Number::Float(value)) => Ok(NumberArg::Float(value.into_pyobject(py)?.unbind())),
-            Ok(Number::Integer(value)) => Ok(NumberArg::Integer(value)),
+        waiting(py, || self.0.allreduce(&mut own, Element::Number, reduction))?;
+        match Number::from_le_bytes(own) {
+            Number::Float(value) => Ok(NumberArg::Float(value.into_pyobject(py)?.unbind())),
+            Number::Integer(value) => Ok(NumberArg::Integer(value)),
             _ => Err(PyOverflowError::new_err("the result does not fit in 128 bits; use floats")),
         }
     }
@@ -133,10 +142,17 @@ pub fn set_repeatable(is_entering: bool) {
     if is_entering { team::begin_repeatable() } else { team::end_repeatable() }
 }
 
-/// The program asks for an array's length.
+/// The program is given an array's length. `pin` has the version and the place of its snapshot.
 #[pyfunction]
-pub fn admit_length_read(py: Python<'_>, array: u64, name: &str, at: Option<u64>) -> PyResult<()> {
-    finishing(py, || team::admit_length_read(ArrayId(array), name, at.map(Version)))
+pub fn admit_length_read(
+    py: Python<'_>,
+    array: u64,
+    name: &str,
+    rows: u64,
+    pin: Option<(u64, Option<u64>)>,
+) -> PyResult<()> {
+    let pin = (pin.map(|it| Version(it.0)), pin.and_then(|it| it.1));
+    finishing(py, || team::admit_length_read((ArrayId(array), name), rows, pin))
 }
 
 /// The program looks up a key of its state that a step has set, or that has no value.
@@ -147,20 +163,44 @@ pub fn admit_key_read(py: Python<'_>, key: &str, is_set: bool) -> PyResult<bool>
 
 /// The program looks up an attribute.
 #[pyfunction]
-pub fn admit_attribute_read(py: Python<'_>, owner: u64, key: &str) -> PyResult<()> {
-    finishing(py, || team::admit_attribute_read(ArrayId(owner), key))
+pub fn admit_attribute_read(
+    py: Python<'_>,
+    owner: u64,
+    name: &str,
+    key: &str,
+    value: Option<&str>,
+) -> PyResult<()> {
+    finishing(py, || team::admit_attribute_read((ArrayId(owner), name), key, value))
 }
 
 /// The program has changed an attribute.
 #[pyfunction]
-pub fn note_attribute_change(owner: u64, key: &str) {
-    team::note_attribute_change(ArrayId(owner), key);
+pub fn note_attribute_change(owner: u64, name: &str, key: &str, value: Option<&str>) {
+    team::note_attribute_change((ArrayId(owner), name), key, value);
 }
 
-/// The program has taken a nameless snapshot, or has been given one.
+/// The program has taken a nameless snapshot. Gives its place, if its reads are watched.
 #[pyfunction]
-pub fn note_pin(version: u64) {
-    team::note_pin(Version(version));
+pub fn note_pin(version: u64) -> Option<u64> {
+    team::note_pin(Version(version))
+}
+
+/// Whether a restart must give the same answer to a read that is made now.
+#[pyfunction]
+pub fn watches_inputs() -> bool {
+    team::watches_inputs()
+}
+
+/// Whether a launcher or Slurm may start this process's job again.
+#[pyfunction]
+pub fn may_restart() -> bool {
+    team::may_restart()
+}
+
+/// Since its last loop, the program has read something outside the pool.
+#[pyfunction]
+pub fn note_input(what: &str, digest: u64) {
+    team::note_input(what, digest);
 }
 
 /// A hash of contiguous bytes, which is the same in every process.

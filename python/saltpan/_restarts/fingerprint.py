@@ -23,6 +23,7 @@ from numpy.typing import NDArray
 from saltpan._memory import process_limit_bytes
 from saltpan._native import hash_bytes
 from saltpan._node import Node, Pin
+from saltpan._restarts.files import is_open_only_to_read
 from saltpan.transaction import Transaction
 
 UNKNOWN = -1
@@ -39,9 +40,10 @@ _HANDLES = (
     *("saltpan._native", "saltpan._watched_dict", "saltpan.batch", "saltpan.pool", "saltpan.teams"),
     *("_struct", "_thread", "asyncio", "concurrent", "logging", "socket", "sqlite3", "threading"),
     *("multiprocessing.pool", "multiprocessing.synchronize", "distributed", "mpi4py", "numba.core"),
-    *("h5netcdf", "h5py", "netCDF4", "zarr", "matplotlib", "rich", "tqdm"),
+    *("matplotlib", "rich", "tqdm"),
 )
-"""Modules whose objects stand for connections, files, locks or displays, and hold no results."""
+"""Modules whose objects stand for connections, locks or displays, and hold no results."""
+_FILE_LIBRARIES = ("h5netcdf", "h5py", "netCDF4")
 
 _identities: dict[int, tuple[weakref.ref[Any], int]] = {}
 
@@ -77,9 +79,16 @@ class _UnknownError(Exception):
 class Fingerprints:
     """Digests objects at one moment. All that it digests may take `MAX_BYTES` together."""
 
-    def __init__(self, is_own: Callable[[str], bool], in_state: Collection[int] = ()) -> None:
+    def __init__(
+        self,
+        is_own: Callable[[str], bool],
+        in_state: Collection[int] = (),
+        *,
+        skips_elements: bool = False,
+    ) -> None:
         """`is_own` tells the program's modules from libraries. `in_state` is from `reach`."""
-        self._is_own, self._in_state = is_own, in_state
+        self._is_own, self._in_state, self._skips_elements = is_own, in_state, skips_elements
+        self._is_only_read = functools.cache(is_open_only_to_read)
         self._room_bytes = MAX_BYTES
         self._array_room_bytes = process_limit_bytes() // 4
         """More may have spilled, and would be read back from the pool at every step."""
@@ -104,7 +113,11 @@ class Fingerprints:
     def reach(self, value: Any) -> dict[int, Any]:
         """The objects in it that can be changed in place, by their ids."""
         self.of(value)
-        return {key: it for key, (it, _) in self._seen.items() if _is_changeable(it)}
+        return {id(it): it for it in self.visited() if _is_changeable(it)}
+
+    def visited(self) -> list[Any]:
+        """The objects in the value that was digested last."""
+        return [it for it, _ in self._seen.values()]
 
     def _spend(self, size_bytes: int) -> None:
         self._room_bytes -= size_bytes
@@ -189,6 +202,10 @@ class Fingerprints:
             return self._generator(value)
         if issubclass(kind, io.IOBase) and not issubclass(kind, io.StringIO | io.BytesIO):
             return _position(value)
+        if (library := kind.__module__.partition(".")[0]) in _FILE_LIBRARIES:
+            return self._open_file(value, library)
+        if library == "zarr":
+            return self._zarr(value)
         if kind.__module__.startswith("dask.") and hasattr(kind, "__dask_graph__"):
             return str(value.__dask_tokenize__())  # Computing it changes its graph.
         if kind.__module__.startswith("pandas") and hasattr(kind, "asi8"):
@@ -206,6 +223,33 @@ class Fingerprints:
         # The program's own class may leave attributes out of its pickles.
         own = object.__getstate__(value) if self._is_own(kind.__module__) else None
         return self._each([*parts[:3], *items, own])
+
+    def _open_file(self, handle: Any, library: str) -> Any:
+        """Which part of which file it is. A crash may lose what has been written through it."""
+        if library == "netCDF4":
+            group = handle.group() if hasattr(type(handle), "group") else handle
+            if not hasattr(type(group), "isopen"):
+                return None
+            root = group
+            while root.parent is not None:
+                root = root.parent
+            if not root.isopen():
+                return None
+            path, part = root.filepath(), (group.path, handle.name)
+        else:
+            file = getattr(getattr(handle, "_root", None), "_h5file", handle)
+            if not (hasattr(type(file), "file") and file):
+                return None
+            path, part = file.file.filename, handle.name
+        if not self._is_only_read(path):
+            raise _UnknownError
+        return path, part
+
+    def _zarr(self, value: Any) -> Any:
+        """Where it is stored, and for a store in memory, all that it holds."""
+        own = getattr(value, "__dict__", {})
+        names = "store_path", "store", "_store", "path", "root", "_store_dict", "_data"
+        return self._each(own.get(name) for name in ("_async_array", "_async_group", *names))
 
     def _xarray(self, value: Any, slots: dict[str, Any]) -> Any:
         """Mere reads make an xarray object fill in its empty dicts, and load its values."""
@@ -248,6 +292,8 @@ class Fingerprints:
         return frame.f_lasti, self._each(map(_cell_contents, parts))
 
     def _array(self, array: NDArray[Any]) -> Any:
+        if self._skips_elements and not array.dtype.hasobject:
+            return None
         if id(array) not in self._arrays:
             self._arrays[id(array)] = array, self._elements(array)
         return array.shape, array.dtype.str, self._arrays[id(array)][1]
@@ -282,6 +328,16 @@ def _cell_contents(cell: Any) -> Any:
         return cell.cell_contents if isinstance(cell, types.CellType) else cell
     except ValueError:
         return ...
+
+
+def shared_memory(value: Any) -> Any:
+    """What a change of this object in place would change. None if it cannot hold results."""
+    if isinstance(value, np.ndarray):
+        return _owner(value) if _owner(value).flags.writeable else None
+    library = type(value).__module__.partition(".")[0]
+    is_handle = is_of_handles(type(value).__module__) or library in ("saltpan", *_FILE_LIBRARIES)
+    is_constant = type(value) in _SCALARS or isinstance(value, np.ufunc)
+    return value if _is_changeable(value) and not (is_handle or is_constant) else None
 
 
 def _is_changeable(value: Any) -> bool:

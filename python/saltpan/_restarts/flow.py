@@ -22,6 +22,8 @@ _JUMPS = frozenset(["JUMP_FORWARD", "JUMP_BACKWARD", "JUMP_BACKWARD_NO_INTERRUPT
 _RETURNS = frozenset(["RETURN_VALUE", "RETURN_CONST"])
 _ENDS = _JUMPS | _RETURNS | {"RAISE_VARARGS", "RERAISE"}
 _IDLE = frozenset(["EXTENDED_ARG", "NOP", "END_FOR", "POP_ITER", "POP_TOP"])
+_LOADS = frozenset(["LOAD_FAST", "LOAD_FAST_CHECK", "LOAD_NAME", "LOAD_GLOBAL", "LOAD_DEREF"])
+_ATTRIBUTES = frozenset(["LOAD_ATTR", "LOAD_METHOD"])
 _COLLECTS = frozenset(["LIST_APPEND", "SET_ADD", "MAP_ADD"])
 _COMPREHENSIONS = frozenset(["<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>"])
 _LOOKUPS = frozenset(["locals", "globals", "dir", "eval", "exec"])
@@ -41,6 +43,18 @@ class Reads(NamedTuple):
     possible: frozenset[str]
     needed: frozenset[str]
     calls: bool
+
+
+class Way(NamedTuple):
+    """What the code does on all the ways from one instruction to others.
+
+    Attributes:
+        uses: The variables that it reads, each with the attribute that it takes, if that is all.
+        assigned: Those that it assigns.
+    """
+
+    uses: frozenset[tuple[str, str | None]]
+    assigned: frozenset[str]
 
 
 @functools.lru_cache(1024)
@@ -74,6 +88,8 @@ class Flow:
         self.find = functools.cache(self._find)
         self.may_recur = functools.cache(self._may_recur)
         self.set_by_while = functools.cache(self._set_by_while)
+        self.way = functools.cache(self._way)
+        self.callee = functools.cache(self._callee)
         self.site = functools.cache(self._site)
         self.loop_targets = functools.cache(self._loop_targets)
 
@@ -121,6 +137,50 @@ class Flow:
                 if (self._all[inner].arg or 0) > len(loops):
                     return "a comprehension"
         return None
+
+    def _way(self, after: int | None, end: int | None, stops: frozenset[int]) -> Way | None:
+        """From a call or a loop's end, or else the start, to an instruction, or else a `return`.
+
+        It passes none of `stops`, and no loop of steps. None if there is no such way. What the call
+        at `end` is only handed is not used.
+        """
+        starts = (0,) if after is None else self.after(after, is_done=True)
+        stops = stops.union(filter(self._has_steps, range(len(self._all))))
+        among = self._reachable(starts, stops, with_errors=True)
+        returns = (it for it in among if self._all[it].opname in _RETURNS)
+        if not (ends := frozenset(returns if end is None else among & {end})):
+            return None
+        uses, assigned = set[tuple[str, str | None]](), set[str]()
+        for at in self._leading_to(ends, among - stops) - ends:
+            read, written = self._names[at]
+            assigned |= written
+            if read and (end is None or not self._is_handed(at, end)):
+                then = self._all[at + 1]
+                is_part = self._all[at].opname in _LOADS and then.opname in _ATTRIBUTES
+                uses |= {(name, then.argval if is_part else None) for name in read}
+        hidden = _in_queries(self._code)
+        if self.looks_names_up:
+            hidden += [*self._code.co_varnames, *self._code.co_names, *self._code.co_cellvars]
+        return Way(frozenset(uses | {(name, None) for name in hidden}), frozenset(assigned))
+
+    def _has_steps(self, at: int) -> bool:
+        """Whether it is plainly a loop over `team.steps` or `team.once`."""
+        call = self.source(at) if self.is_for(at) else None
+        if call is None or self._callee(call) not in ("steps", "once"):
+            return False
+        start = _start(self._all[call].positions)
+        return any(it.argval == "team" and _start(it.positions) == start for it in self._all[:call])
+
+    def _is_handed(self, at: int, call: int) -> bool:
+        """Whether a variable is itself the callee of a call, its receiver, or an argument."""
+        own, whole = self._all[at].positions, self._all[call].positions
+        if self._all[at].opname not in _LOADS or self._all[call].opname not in ("CALL", "CALL_KW"):
+            return False
+        is_receiver = _start(own) == _start(whole) and self._all[at + 1].opname in _ATTRIBUTES
+        later = self._all[at + 1 + is_receiver : call]
+        idle = "PRECALL", "KW_NAMES", "PUSH_NULL", "LOAD_CONST", "EXTENDED_ARG"
+        is_operand = any(_has(it.positions, own) for it in later if it.opname not in idle)
+        return at < call and _has(whole, own) and not is_operand
 
     def _may_recur(self, at: int) -> bool:
         """Whether it is in a loop."""
@@ -313,7 +373,7 @@ def _names(instruction: dis.Instruction) -> tuple[frozenset[str], frozenset[str]
     """The variables that it reads, and those that it assigns."""
     kind, value, none = instruction.opname, instruction.argval, frozenset[str]()
     if isinstance(value, CodeType):
-        return frozenset(_outer_names(value)), none
+        return frozenset(outer_names(value)), none
     if not any(it in kind for it in ("_FAST", "_NAME", "_GLOBAL", "_DEREF", "_CLOSURE")):
         return none, none
     if kind in ("KW_NAMES", "IMPORT_NAME"):
@@ -338,15 +398,15 @@ def _inner_code(code: CodeType) -> list[CodeType]:
 
 
 @functools.lru_cache(1024)
-def _outer_names(code: CodeType) -> frozenset[str]:
+def outer_names(code: CodeType) -> frozenset[str]:
     """The variables of the code around it that it may read."""
     kinds = "LOAD_GLOBAL", "LOAD_NAME"
     own = frozenset(it.argval for it in dis.get_instructions(code) if it.opname in kinds)
-    return own.union(code.co_freevars, _in_queries(code), *map(_outer_names, _inner_code(code)))
+    return own.union(code.co_freevars, _in_queries(code), *map(outer_names, _inner_code(code)))
 
 
 def _read_by_functions(code: CodeType) -> Iterator[str]:
     """The variables that the functions defined in it may read, whenever those are called."""
     for inner in _inner_code(code):
         is_run_at_once = inner.co_name in _COMPREHENSIONS
-        yield from _read_by_functions(inner) if is_run_at_once else _outer_names(inner)
+        yield from _read_by_functions(inner) if is_run_at_once else outer_names(inner)

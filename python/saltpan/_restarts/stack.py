@@ -18,7 +18,7 @@ import numpy as np
 from saltpan._native import hash_bytes
 from saltpan._node import Node
 from saltpan._restarts.fingerprint import is_of_handles
-from saltpan._restarts.flow import Flow, Reads, Site, flow_of
+from saltpan._restarts.flow import Flow, Reads, Site, Way, flow_of
 
 Key = tuple[str, ...]
 """A variable: its scope, its name, and any attributes."""
@@ -27,6 +27,8 @@ Place = tuple[tuple[str, Site], ...]
 
 HIDDEN = "<hidden>"
 """The scope of what a loop keeps in no variable, as `enumerate` does its count."""
+TEAM = "<team>"
+"""That of the attributes which the program has given its team."""
 _GENERATORS = "<random>"
 """That of the global random generators."""
 _SEVERAL = "several statements"
@@ -79,11 +81,31 @@ class _Frame(NamedTuple):
     frame: FrameType | None
     flow: Flow
     at: int
+    module: str
 
     @classmethod
     def of(cls, frame: FrameType) -> "_Frame":
         flow = flow_of(frame.f_code)
-        return cls(frame, flow, flow.index(frame.f_lasti))
+        return cls(frame, flow, flow.index(frame.f_lasti), _module(frame))
+
+    def parameters(self) -> tuple[str, ...]:
+        assert self.frame is not None
+        given = inspect.getargs(self.frame.f_code)
+        return tuple(filter(None, (*given.args, given.varargs, given.varkw)))
+
+    def is_called_back(self) -> bool:
+        """Whether code that cannot be seen has called it, as `map` does, and may do so again."""
+        assert self.frame is not None
+        name, back = self.frame.f_code.co_name, self.frame.f_back
+        if name.startswith("<") and name != "<lambda>":
+            return False
+        if back is None or not is_own(_module(back)):
+            return True
+        caller = _Frame.of(back)
+        if (callee := caller.flow.callee(caller.at)) in (None, name):
+            return callee is None
+        called = caller.variables().get(callee, back.f_globals.get(callee))
+        return not is_own(getattr(called, "__module__", None))
 
     def variables(self) -> dict[str, Any]:
         assert self.frame is not None
@@ -105,7 +127,7 @@ class Liveness(NamedTuple):
         """Whether its value may matter."""
         if key[0] in self.frames:
             return key[1] in self.frames[key[0]].possible
-        return self.has_hidden if key[0] == HIDDEN else self.has_others
+        return self.has_hidden if key[0] == HIDDEN else self.has_others or key[0] == TEAM
 
     def needs(self, key: Key) -> bool:
         """Whether it matters that it is bound."""
@@ -131,6 +153,7 @@ class Stack:
         self._frames = {_scope(it, depth): _Frame.of(it) for depth, it in enumerate(own[::-1])}
         self.place: Place = tuple((k, it.flow.site(it.at)) for k, it in self._frames.items())
         self._modules = set(_own_modules())
+        self._called_back = {scope for scope, it in self._frames.items() if it.is_called_back()}
 
         driving = list(self._frames.values())[len(own) - len(drivers) :]
         flow = flow_of(maker.code)
@@ -162,9 +185,14 @@ class Stack:
         return [name for name in _own_modules() if name not in self._modules]
 
     def turns(self) -> Iterator[tuple[Key, str]]:
-        """The names and numbers that a `while` around the loop has chosen for it to work on."""
-        live = self.liveness(is_done=False)
+        """The names and numbers that a `while`, or the like of `map`, has chosen for the loop."""
+        live, is_in_while = self.liveness(is_done=False), False
         for scope, it in self._frames.items():
+            given = it.parameters() if is_in_while or scope in self._called_back else ()
+            for name, value in it.variables().items() if given else ():
+                if name in given and (label := _label(value)):
+                    yield (scope, name), label
+            is_in_while = it.flow.may_recur(it.at) and not it.flow.loop_targets(it.at)
             names = it.flow.set_by_while(it.at)
             for name, value in it.variables().items() if names else ():
                 is_label = isinstance(value, int | str | np.integer | PurePath | Node)
@@ -188,7 +216,7 @@ class Stack:
 
         With `is_asking`, the program wants its next step now, and must be where it got the first.
         """
-        for frame, flow, at in self._frames.values() if is_asking else ():
+        for frame, flow, at, _ in self._frames.values() if is_asking else ():
             if frame and frame.f_code.co_name != "__next__" and flow.has_left(at, frame.f_lasti):
                 self._hidden.add(_SEVERAL)
                 self._collects = True
@@ -207,14 +235,52 @@ class Stack:
         if self._is_direct:
             *outer, (scope, last) = self._frames.items()
             is_near = all(it[:-1] == self.place[:-1] and it[-1][0] == scope for it in places)
-            if is_near and not any(it.flow.may_recur(it.at) for _, it in outer):
-                # A way that comes back to this loop ends there too, and not after its body.
-                until = last.flow.find(frozenset(it[-1][1] for it in (*places, self.place)))
+            # A way that comes back to this loop ends there too, and not after its body.
+            until = last.flow.find(frozenset(it[-1][1] for it in (*places, self.place)))
+            may_recur = self._called_back or any(it.flow.may_recur(it.at) for _, it in outer)
+            if is_near and not (may_recur and last.flow.way(last.at, None, until)):
                 reads = last.flow.reads(last.flow.after(last.at, is_done=True), until)
                 whole = self.liveness(is_done=True)
                 others = whole.frames if reads.calls else {}
                 return Liveness(others | {scope: reads}, whole.has_hidden, reads.calls)
         return self.liveness(is_done=True)
+
+    def uses_until(self, later: "Stack") -> set[tuple[str, str, str | None]] | None:
+        """What the code from the loop's end to the next loop reads, in all frames, as `Way.uses`.
+
+        None if that is not known.
+        """
+        old, new = list(self._frames.items()), list(later._frames.items())
+
+        def way(it: _Frame, after: int | None, end: int | None) -> Way | None:
+            stops = frozenset(other.at for _, other in old + new if other.flow is it.flow)
+            return it.flow.way(after, end, stops)
+
+        # The program returns up to some frame, goes on in that, and calls down to the next loop.
+        ways, returns = list[tuple[str, _Frame, Way]](), list[tuple[str, _Frame, Way]]()
+        for depth, (scope, it) in reversed(list(enumerate(old))):
+            is_kept = self.place[:depth] == later.place[:depth] and scope in later._frames
+            if is_kept and (onward := way(it, it.at, later._frames[scope].at)):
+                ways += [*returns, (scope, it, onward)]
+                if not self._called_back.isdisjoint(dict(old[depth + 1 :])):
+                    return None
+                for inner, callee in new[depth + 1 :]:
+                    down = way(callee, None, callee.at)
+                    if down is None or inner in later._called_back:
+                        return None
+                    if not down.assigned.isdisjoint(callee.parameters()):
+                        return None
+                    ways.append((inner, callee, down))
+            if not (back := way(it, it.at, None)):
+                break
+            returns.append((scope, it, back))
+        uses = {
+            (where, *use)
+            for scope, it, on in ways
+            for use in on.uses
+            for where in (scope, it.module)
+        }
+        return uses if ways and self._is_direct and later._is_direct else None
 
     def release(self) -> None:
         """Let the frames go, which would keep their variables alive. Liveness stays known."""
@@ -223,7 +289,7 @@ class Stack:
     def rest_of_step(self, callee: FrameType) -> list[Key] | None:
         """The variables that the loop's body assigns after a call. None if it does more."""
         driving = {it.frame: (scope, it.at) for scope, it in self._frames.items()}
-        for frame, flow, at in map(_Frame.of, _callers(callee)):
+        for frame, flow, at, _ in map(_Frame.of, _callers(callee)):
             scope, loop = driving.get(frame, (None, None))
             if (names := flow.rest(at, loop)) is None:
                 break

@@ -10,14 +10,16 @@ import importlib
 import pickle
 import sys
 from argparse import Namespace
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
 from types import FrameType, SimpleNamespace
 from typing import Any, NamedTuple
 
 from saltpan import _native
-from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arrays
-from saltpan._restarts.stack import HIDDEN, Key, Liveness, Place, Stack, is_own
+from saltpan._restarts import files
+from saltpan._restarts.between import Reach
+from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arrays, shared_memory
+from saltpan._restarts.stack import HIDDEN, TEAM, Key, Liveness, Place, Stack, is_own
 from saltpan._team_state import State, attributes
 from saltpan.array import Array
 
@@ -26,6 +28,8 @@ _ATTRIBUTE_DEPTH = 3
 _MAX_PARTS = 256
 _MAX_NAMED = 5
 _ABSENT = -2
+_SHARING = "<sharing>"
+"""Ends the key whose digest says with which others a variable shares an object."""
 
 _AFTER_FINISH = (
     "code follows `step.finish()` in a loop's body, and a restart skips that; move it after the "
@@ -64,6 +68,9 @@ class _Record:
     """For each of `Stack.turns`, a digest of the values that it has had."""
     drops_code: bool = False
     """Whether code that matters has followed `Step.finish`."""
+    unread: dict[Place, set[Key]] = field(default_factory=dict)
+    """The names for parts of the state that no code has used between a loop and the next."""
+    outputs: files.Outputs = field(default_factory=dict)
 
 
 class Variables:
@@ -73,9 +80,13 @@ class Variables:
         transient: The names that the program has said may start afresh.
     """
 
-    def __init__(self, native: _native.Team, state: State) -> None:
+    def __init__(self, native: _native.Team, state: State, extras: dict[str, Any]) -> None:
+        """`extras` has the attributes that the program gives its team."""
         self.transient: set[str] = set()
-        self._native, self._state = native, state
+        self._native, self._state, self._extras = native, state, extras
+        self._cleared: set[str] = set()
+        """The files that the program has emptied or removed outside its steps."""
+        self._reach_at_exit: Reach | None = None
         self._record, self._loops = _Record(), 0
         self._resumes_at: int | None = None
         """The last loop that an earlier attempt committed a step of."""
@@ -96,20 +107,23 @@ class Variables:
         self._warned: set[str] = set()
         self._is_lost_for_good = False
 
-    def enter(self, stack: Stack) -> None:
+    def enter(self, stack: Stack, cleared: set[str]) -> None:
         """The program has reached a loop, whose committed state has yet to be restored."""
         self._loops += 1
-        self._at_entry = {}
+        self._cleared |= cleared
+        self._at_entry, before = {}, self._at_entry
         self._at_entry = now = self._look(stack)
         self._born = {key for key in self._born if self._at_exit.get(key) in (now.get(key), None)}
+        now |= self._sharing(stack)
         held = ((key, it) for key, it, _ in self._values(stack) if type(it) is Array)
         self._arrays = {key: it.name for key, it in held if not it.scratch}
         for key, label in stack.turns():
             self._turns[key] = _native.hash_bytes(repr(label).encode(), self._turns.get(key, 0))
         if self._last is not None:
             self._record.successors.setdefault(self._last.place, set()).add(stack.place)
-            changed = self._record.earlier
-            if shared := [key for key, it in self._at_exit.items() if it.mark[1] or key in changed]:
+            changed, unread = self._record.earlier, self._unread(self._last, stack, before)
+            shared = [key for key, it in self._at_exit.items() if it.mark[1] or key in changed]
+            if shared := [key for key in shared if key not in unread]:
                 read = filter(self._last.liveness_until([stack.place]).may_read, shared)
                 digests = {key: self._at_exit[key].mark[0] for key in read if key not in self._born}
                 self._must_stay = digests | self._must_stay
@@ -124,14 +138,19 @@ class Variables:
             return
         if self._record.drops_code and "finish" not in self.transient:
             self._native.refuse_restart(_refusal(_AFTER_FINISH))
+        if problem := self._lost_output():
+            self._native.refuse_restart(_refusal(problem))
         for module, loop in self._record.imported.items():
             if loop == self._loops:
                 with contextlib.suppress(ImportError):  # The step may have changed `sys.path`.
                     importlib.import_module(module)
         expected, now = self._expected(), self._look(stack)
+        now |= self._sharing(stack)
+        unread: Collection[Key] = ()
         live = ahead = stack.liveness(is_done=is_done)
         if self._loops < self._resumes_at:
             ahead = stack.liveness_until(self._record.successors.get(stack.place, ()))
+            unread = self._record.unread.get(stack.place, ())
         self._astray = {
             key: mark
             for key, mark in expected.items()
@@ -142,6 +161,7 @@ class Variables:
             key for key, it in now.items() if UNKNOWN != it.mark[0] == expected.get(key, (0,))[0]
         }
         lost = [key for key in self._astray if key not in equal and ahead.may_read(key)]
+        lost = [key for key in lost if key not in unread]
         if lost := [key for key in lost if key[:2] in now or ahead.needs(key)]:
             self._native.refuse_restart(_refusal(_describe(lost, now)))
         self._born |= {key for key in expected if key[:2] not in now}
@@ -155,6 +175,11 @@ class Variables:
         self._check_copies()
         stack.hidden(is_asking=finish is None)
         record, before, now = self._record, self._at_entry, self._look(stack)
+        now |= self._sharing(stack)
+        files.add_outputs(record.outputs)
+        if problem := self._lost_output():
+            self._is_lost_for_good = True
+            self._warn(problem)
         if finish is not None and "finish" not in self.transient:
             assigned = stack.rest_of_step(finish)
             now |= {key: _UNSEEN for key in assigned or () if not self._is_transient(key)}
@@ -179,6 +204,8 @@ class Variables:
     def leave(self, stack: Stack) -> None:
         """The loop has ended."""
         record, live, self._last = self._record, stack.liveness(is_done=True), stack
+        has_names = any(it.mark[1] for it in self._at_exit.values())
+        self._reach_at_exit = Reach(stack.variables(), self._in_state()) if has_names else None
         stack.release()
         forget_lazy_arrays()
         if self._loops == record.loops:
@@ -189,6 +216,50 @@ class Variables:
                     record.earlier[key] = first, self._loops, mark
             record.latest = {}
         self._born = set(filter(live.may_read, self._born))
+
+    def _unread(self, last: Stack, stack: Stack, before: dict[Key, _Sight]) -> set[Key]:
+        """The names for parts of the state that have at most been handed on since the last loop."""
+        if self._loops <= (self._resumes_at or 0):
+            return self._record.unread.get(last.place, set())
+        unread = set[Key]()
+        if self._reach_at_exit and (uses := last.uses_until(stack)) is not None:
+            reaches = self._reach_at_exit, Reach(stack.variables(), self._in_state())
+            if not any(it.leads_to_state(use) for it in reaches for use in uses):
+                sights = ((key, it, before.get(key, _UNBOUND)) for key, it in self._at_exit.items())
+                unread = {
+                    key for key, it, old in sights if it.mark[1] and it.private == old.private
+                }
+        unread &= self._record.unread.get(last.place, unread)
+        self._record.unread[last.place] = unread
+        return unread
+
+    def _lost_output(self) -> str | None:
+        for path in files.lost(self._record.outputs, self._cleared):
+            return (
+                f"its steps write {path!a}, which it empties or removes outside them; do that in "
+                "`team.once()`, or inside `team.repeatable()` if the file may start afresh"
+            )
+        return None
+
+    def _in_state(self) -> dict[int, Any]:
+        return Fingerprints(is_own).reach(self._state.values.plain())
+
+    def _sharing(self, stack: Stack) -> dict[Key, _Sight]:
+        """Which variables hold one object. After `b = a`, equal contents are not enough."""
+        holders: dict[int, list[tuple[Key, Key]]] = {}
+        for key, value, _ in self._values(stack):
+            if key[:2] in self._at_entry and key[:2] not in self._born and key != (TEAM, "team"):
+                for path, it in _members(value):
+                    if (memory := shared_memory(it)) is not None:
+                        holders.setdefault(id(memory), []).append((key, path))
+        groups = {memory: it for memory, it in holders.items() if len(it) > 1}
+        digests: dict[Key, int] = {}
+        # What is in the state is followed as a part of that.
+        for memory in groups.keys() - self._in_state().keys() if groups else ():
+            digest = _native.hash_bytes(ascii(sorted(groups[memory])).encode(), 0)
+            for key in {(*key, _SHARING) for key, _ in groups[memory]}:
+                digests[key] = digests.get(key, 0) ^ digest
+        return {key: _Sight((it, 0), it) for key, it in digests.items()}
 
     def _expected(self) -> dict[Key, _Mark]:
         """What an undisturbed run has after the committed steps of this loop."""
@@ -208,6 +279,7 @@ class Variables:
         live = stack.liveness()
         waiting: list[tuple[Key, Any, list[Any]]]
         waiting = [(key, value, []) for key, value in stack.variables() if live.may_read(key)]
+        waiting.append(((TEAM, "team"), SimpleNamespace(**self._extras), []))
         for key, value, holders in waiting:
             if not self._is_transient(key):
                 yield key, value, holders
@@ -215,7 +287,7 @@ class Variables:
                 waiting += (((*key, name), it, [*holders, value]) for name, it in parts.items())
 
     def _look(self, stack: Stack) -> dict[Key, _Sight]:
-        in_state = Fingerprints(is_own).reach(self._state.values.plain())
+        in_state = self._in_state()
         prints = Fingerprints(is_own, in_state)
         seen = {key: _UNSEEN for key in stack.hidden() if not self._is_transient(key)}
         for key, value, holders in self._values(stack):
@@ -269,7 +341,8 @@ class Variables:
             if not self._is_transient(key)
             if _has_changed_apart(before.get(key, _UNBOUND), now.get(key, _UNBOUND))
         ]
-        if changed:
+        # A value that is read back from the state may have shared an object at first.
+        if changed := [key for key in changed if key[-1] != _SHARING] or changed:
             prints = Fingerprints(is_own)
             fetched = {prints.of(it)[0] for it in _pieces(self._state.values.fetched())}
             changed = [key for key in changed if now.get(key, _UNBOUND).mark[0] not in fetched]
@@ -310,6 +383,15 @@ def _parts(key: Key, value: Any) -> dict[str, Any] | None:
     return parts if parts is not None and len(parts) <= _MAX_PARTS else None
 
 
+def _members(value: Any, path: Key = ()) -> Iterator[tuple[Key, Any]]:
+    """A value, and what is in it if it is a small container."""
+    yield path, value
+    if type(value) in (dict, list, tuple) and len(value) <= _MAX_PARTS >> 3 * len(path):
+        for name, it in value.items() if type(value) is dict else enumerate(value):
+            if type(name) in (int, str) and len(path) < _ATTRIBUTE_DEPTH:
+                yield from _members(it, (*path, str(name)))
+
+
 def _pieces(values: Iterable[Any], depth: int = _ATTRIBUTE_DEPTH) -> Iterator[Any]:
     """The values, and what a program may unpack from them."""
     for value in values:
@@ -335,6 +417,7 @@ def _describe(keys: list[Key], now: dict[Key, _Sight]) -> str:
             f"its loop is run by {hidden[0]}, which would start afresh; use a plain `for` with "
             "`step.number`, and keep results in `team.state` or in an array"
         )
+    keys = [key for key in keys if key[-1] != _SHARING] or [key[:-1] for key in keys]
     way = f'call `team.transient("{min(keys)[-1]}")` before the loop'
     if changed := [key for key in keys if now.get(key) != _UNSEEN]:
         return (
@@ -342,8 +425,8 @@ def _describe(keys: list[Key], now: dict[Key, _Sight]) -> str:
             f"values in `team.state` or in an array, or {way} if the answer does not depend on it"
         )
     return (
-        f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, or "
-        f"{way} if no step passes anything on in it"
+        f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, open "
+        f"and close an output file in each step, or {way} if no step passes anything on in it"
     )
 
 

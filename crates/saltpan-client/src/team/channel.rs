@@ -77,6 +77,14 @@ impl Channel {
         self.rounds(op, bytes).inspect_err(|error| self.leave(Some(error)))
     }
 
+    /// A reduction, whose result replaces the values. It takes the memory of one round.
+    pub fn reduce(&mut self, op: Op, values: &mut [u8]) -> Result<()> {
+        if self.is_alone() {
+            return Ok(());
+        }
+        self.rounds_in_place(op, values).inspect_err(|error| self.leave(Some(error)))
+    }
+
     pub fn is_alone(&self) -> bool {
         matches!(self.standing, Standing::Alone)
     }
@@ -109,19 +117,41 @@ impl Channel {
         loop {
             let most_bytes = if op == Op::Announce { rest.len() } else { limits.of(op) };
             let (now, later) = rest.split_at(rest.len().min(most_bytes));
-            let result = self.round(op, now, !later.is_empty())?;
-            self.next_round += 1;
+            let result = self.counted_round(op, now, !later.is_empty())?;
             for (rank, bytes) in result.parts {
                 match parts.entry(rank).or_default() {
                     part if part.is_empty() => *part = bytes.into(),
                     part => part.extend_from_slice(&bytes),
                 }
             }
-            (rest, self.is_draining) = (later, result.is_draining);
+            rest = later;
             if !result.has_more {
                 return Ok(parts);
             }
         }
+    }
+
+    fn rounds_in_place(&mut self, op: Op, mut rest: &mut [u8]) -> Result<()> {
+        let most_bytes = self.form()?.of(op);
+        loop {
+            let (now, later) = rest.split_at_mut(rest.len().min(most_bytes));
+            let result = self.counted_round(op, now, !later.is_empty())?;
+            let combined = result.parts.first().map_or(&[][..], |(_, bytes)| bytes);
+            if combined.len() != now.len() {
+                return Err(Error::BadValue(format!("the result of {op} has another length")));
+            }
+            now.copy_from_slice(combined);
+            rest = later;
+            if !result.has_more {
+                return Ok(());
+            }
+        }
+    }
+
+    fn counted_round(&mut self, op: Op, bytes: &[u8], has_more: bool) -> Result<RoundResult> {
+        let result = self.round(op, bytes, has_more)?;
+        (self.next_round, self.is_draining) = (self.next_round + 1, result.is_draining);
+        Ok(result)
     }
 
     fn form(&mut self) -> Result<Limits> {

@@ -2,8 +2,9 @@
 //!
 //! They are little-endian `u64`s: the three counts of [`Progress`], and then the offset and the length
 //! of the reads and of each rank's state, which follow. All zeros is a job that has committed nothing.
-//! The reads end with the steps' [`Changes`] and [`Targets`], and a state with its rank's [`Trail`].
-//! Older releases wrote none of those.
+//! The reads end with the steps' [`Changes`] and [`Targets`], and a state with its rank's [`Trail`] and
+//! [`Inputs`]. The array's last bytes are the length of an [`Opening`], and that. Older releases wrote
+//! none of those.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use saltpan_proto::codec;
 use saltpan_proto::team::Progress;
 use serde::de::DeserializeOwned;
 
+use super::inputs::{Inputs, Opening};
 use super::overtaking::PastReads;
 use super::pins::Changes;
 use super::targets::Targets;
@@ -27,6 +29,7 @@ pub type State = BTreeMap<String, Vec<u8>>;
 pub const MAX_STATE_BYTES: usize = 1 << 20;
 const HEAD_BYTES: u64 = 24;
 const ENTRY_BYTES: u64 = 16;
+const OPENING_BYTES: u64 = 128 << 10;
 
 /// The size of the array. Only what is written takes room.
 pub(super) fn capacity_bytes(ranks: u32) -> u64 {
@@ -51,11 +54,26 @@ pub(super) fn stage(
     }
     let mut bytes = Vec::from_iter(words.into_iter().flat_map(u64::to_le_bytes));
     states.iter().for_each(|state| bytes.extend_from_slice(state));
-    let index =
-        Index([Axis::Slice { start: None, stop: Some(end as i64), step: 1 }].into_iter().collect());
+    write(pool, (array, batch), 0, &bytes)
+}
+
+/// Adds the opening of a loop to a batch.
+pub(super) fn stage_opening(
+    pool: &Pool,
+    target: (ArrayId, TxnId),
+    opening: &Opening,
+) -> Result<()> {
+    let bytes = codec::encode(opening);
+    let bytes = [&(bytes.len() as u64).to_le_bytes(), &bytes[..]].concat();
+    write(pool, target, -(OPENING_BYTES as i64), &bytes)
+}
+
+fn write(pool: &Pool, (array, batch): (ArrayId, TxnId), start: i64, bytes: &[u8]) -> Result<()> {
+    let (start, stop) = (Some(start), Some(start + bytes.len() as i64));
+    let index = Index([Axis::Slice { start, stop, step: 1 }].into_iter().collect());
     let range = (Declared { array, intent: Intent::Write(index) }, Hints::default());
     let part = pool.begin(&[range], BeginOptions { batch: Some(batch), ..Default::default() })?;
-    part.write_from(0, 0, &bytes)?;
+    part.write_from(0, 0, bytes)?;
     part.commit().map(drop)
 }
 
@@ -73,6 +91,10 @@ impl Checkpoint {
         self.0.version()
     }
 
+    pub fn last_change(&self) -> Version {
+        self.0.ranges()[0].last_change
+    }
+
     /// The record's name in the pool.
     pub fn path(&self) -> &str {
         &self.0.ranges()[0].array.spec.name
@@ -82,30 +104,35 @@ impl Checkpoint {
         self.words(0).map(|[loops, steps, total_steps]| Progress { loops, steps, total_steps })
     }
 
-    pub fn state(&self, rank: u32) -> Result<(State, Option<Trail>)> {
-        self.entry(u64::from(rank) + 1)
+    pub fn state(&self, rank: u32) -> Result<(State, Option<Trail>, Inputs)> {
+        let rest = &mut &self.entry(u64::from(rank) + 1)?[..];
+        Ok((take(rest)?.unwrap_or_default(), take(rest)?, take(rest)?.unwrap_or_default()))
     }
 
     pub fn reads(&self) -> Result<(PastReads, Option<(Changes, Targets)>)> {
-        self.entry(0)
+        let rest = &mut &self.entry(0)?[..];
+        Ok((take(rest)?.unwrap_or_default(), take(rest)?))
     }
 
-    fn entry<T: Default + DeserializeOwned, U: DeserializeOwned>(
-        &self,
-        number: u64,
-    ) -> Result<(T, Option<U>)> {
-        let overwritten = || Error::BadValue("the job's record has been overwritten".into());
+    pub fn opening(&self) -> Result<Opening> {
+        let capacity = self.0.ranges()[0].shape.first().copied().unwrap_or(0);
+        let start = capacity.checked_sub(OPENING_BYTES).ok_or_else(overwritten)?;
+        let [len] = self.words(start)?;
+        Ok(take(&mut &self.bytes(start + 8, len)?[..])?.unwrap_or_default())
+    }
+
+    fn entry(&self, number: u64) -> Result<Vec<u8>> {
         let [start, len] = self.words(HEAD_BYTES + ENTRY_BYTES * number)?;
+        self.bytes(start, len)
+    }
+
+    fn bytes(&self, start: u64, len: u64) -> Result<Vec<u8>> {
         if len > MAX_STATE_BYTES as u64 {
             return Err(overwritten());
         }
         let mut bytes = vec![0; len as usize];
         self.0.read_into(0, start, &mut bytes)?;
-        if bytes.is_empty() {
-            return Ok((T::default(), None));
-        }
-        let (first, rest) = postcard::take_from_bytes(&bytes).map_err(|_| overwritten())?;
-        Ok((first, (!rest.is_empty()).then(|| codec::decode(rest)).transpose()?))
+        Ok(bytes)
     }
 
     fn words<const N: usize>(&self, at: u64) -> Result<[u64; N]> {
@@ -113,4 +140,18 @@ impl Checkpoint {
         self.0.read_into(0, at, words.as_flattened_mut())?;
         Ok(words.map(u64::from_le_bytes))
     }
+}
+
+/// The next part of an entry, unless that has ended.
+fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<Option<T>> {
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    let (part, after) = postcard::take_from_bytes(rest).map_err(|_| overwritten())?;
+    *rest = after;
+    Ok(Some(part))
+}
+
+fn overwritten() -> Error {
+    Error::BadValue("the job's record has been overwritten".into())
 }

@@ -103,7 +103,7 @@ pub(super) fn fence() -> Option<Fence> {
 }
 
 /// Whether a launcher or Slurm may start this process's job again.
-pub(super) fn may_restart() -> bool {
+pub fn may_restart() -> bool {
     fence().is_some() || text("SLURM_JOB_ID").is_some()
 }
 

@@ -13,11 +13,11 @@ use saltpan_proto::team::{Note, TeamCall};
 use super::fence::Fence;
 use super::rules::rules;
 use super::seat::Seat;
-use super::{environment, overtaking, pins, targets};
+use super::{environment, inputs, overtaking, pins, targets};
 use crate::per_process::PerProcess;
 use crate::{
-    ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Pool, Reason, Result,
-    Revision, Transaction, TxnId, Version, lock,
+    ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Intent, Pool, Reason,
+    Result, Revision, Transaction, TxnId, Version, lock,
 };
 
 // This is atomic, so that a forked child inherits it and no lock.
@@ -109,47 +109,112 @@ fn admit(what: &str) -> Result<()> {
     Ok(())
 }
 
+fn may_restart() -> bool {
+    static MAY_RESTART: PerProcess<bool> = PerProcess::new();
+    *MAY_RESTART.get(|_| true, environment::may_restart)
+}
+
 /// Whether a restart could repeat a read that is made now, with no leave to see newer values. A
 /// version from before this attempt was chosen by the program, which chooses it again.
 fn watches_reads(at: Option<Version>) -> bool {
-    static MAY_RESTART: PerProcess<bool> = PerProcess::new();
     rules().step.load(SeqCst) == 0
         && rules().repeatable_depth.load(SeqCst) == 0
         && !IS_EXEMPT.get()
-        && *MAY_RESTART.get(|_| true, environment::may_restart)
+        && may_restart()
         && at.zip(any_fence()).is_none_or(|(at, fence)| at >= fence.version)
 }
 
-/// The program asks for an array's length. Fails if a restart has made that a later one.
-pub fn admit_length_read(array: ArrayId, name: &str, at: Option<Version>) -> Result<()> {
-    if let Some(at) = watched_pin(at) {
-        pins::note_read(at, array, name, &[overtaking::WHOLE])?;
+/// The program is given an array's length: the newest, or that at a version, for whose snapshot
+/// [`note_pin`] may have given a place. Fails if a restart has made it a later one.
+pub fn admit_length_read(
+    (array, name): (ArrayId, &str),
+    rows: u64,
+    (at, place): (Option<Version>, Option<u64>),
+) -> Result<()> {
+    let what = || format!("the length of the array {name:?}");
+    if let Some(place) = watched_pin(place) {
+        pins::note_read(place, array, name, &[overtaking::WHOLE])?;
+        match place == overtaking::loops() {
+            true => inputs::note_value(what(), rows, array.0),
+            false => inputs::check_value(place, &what(), rows, array.0)?,
+        }
     }
-    if watches_reads(at) { overtaking::note_length_read(array, name) } else { Ok(()) }
+    if watches_reads(at) {
+        overtaking::note_length_read(array, name)?;
+        if at.is_none() {
+            inputs::note_value(what(), rows, array.0);
+        }
+    }
+    Ok(())
 }
 
-/// The program looks up an attribute. Fails if a step has changed it since the first run did so.
-pub fn admit_attribute_read(owner: ArrayId, key: &str) -> Result<()> {
-    if watches_reads(None) { overtaking::note_attribute_read(owner, key) } else { Ok(()) }
+/// The program looks up an attribute, which has this text or none. Fails if a step has changed it
+/// since the first run did so.
+pub fn admit_attribute_read(
+    (owner, name): (ArrayId, &str),
+    key: &str,
+    value: Option<&str>,
+) -> Result<()> {
+    if watches_reads(None) {
+        overtaking::note_attribute_read(owner, key)?;
+        let what = format!("the attribute {key} of {name:?}");
+        inputs::note_attribute(what, inputs::digest(&(name, key, value)));
+    }
+    Ok(())
 }
 
 /// The program has changed an attribute.
-pub fn note_attribute_change(owner: ArrayId, key: &str) {
+pub fn note_attribute_change((owner, name): (ArrayId, &str), key: &str, value: Option<&str>) {
     if rules().step.load(SeqCst) != 0 {
         overtaking::note_attribute_change(owner, key);
+    } else if may_restart() {
+        inputs::note_own_change(inputs::digest(&(name, key, value)), overtaking::loops());
     }
 }
 
-/// The program has taken a nameless snapshot, or has been given one.
-pub fn note_pin(version: Version) {
-    if watches_reads(None) {
-        pins::note_pin(version, overtaking::loops());
-    }
+/// Whether a restart must give the same answer to a read that is made now.
+pub fn watches_inputs() -> bool {
+    watches_reads(None)
 }
 
-/// The version of a read in a snapshot, unless the read has leave to see newer values.
-fn watched_pin(at: Option<Version>) -> Option<Version> {
-    at.filter(|_| HAS_TEAM.load(SeqCst) && rules().repeatable_depth.load(SeqCst) == 0)
+/// Since its last loop, the program has read something outside the pool. `what` are the words for it.
+pub fn note_input(what: &str, digest: u64) {
+    inputs::note_value(what.into(), digest, 0);
+}
+
+/// The program has taken a nameless snapshot. Gives its place, if reads through it are to be watched.
+/// The version does not tell that: a restart skips steps, so it may pin one version in several places.
+pub fn note_pin(version: Version) -> Option<u64> {
+    watches_reads(None).then(|| {
+        inputs::note_pin(version);
+        overtaking::loops()
+    })
+}
+
+/// The program has begun to read through a snapshot that has a place. Fails if a restart has given
+/// that snapshot other bytes there.
+pub fn admit_pinned_read(
+    pool: &Pool,
+    place: Option<u64>,
+    ranges: &[(Declared, Hints)],
+    txn: &Transaction,
+) -> Result<()> {
+    let Some(place) = watched_pin(place) else { return Ok(()) };
+    for (position, ((range, _), opened)) in ranges.iter().zip(txn.ranges()).enumerate() {
+        let Intent::Read(index) = &range.intent else { continue };
+        let spans = overtaking::spans_read(&range.intent, opened);
+        pins::note_read(place, opened.array.id, &opened.array.spec.name, &spans)?;
+        match place == overtaking::loops() {
+            true => inputs::note_range(txn, position, index),
+            false => inputs::check_range(pool, place, (txn, position), index).map_err(report)?,
+        }
+    }
+    Ok(())
+}
+
+/// The place of a snapshot that is read, unless the read has leave to see newer values.
+fn watched_pin(place: Option<u64>) -> Option<u64> {
+    place.filter(|_| rules().repeatable_depth.load(SeqCst) == 0)
 }
 
 /// The program looks up a key of its state that a step has set, or that has no value. Fails if a
@@ -187,23 +252,18 @@ pub(crate) fn begin(
         let txn = call(options).map_err(explain)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
-            targets::note_use(&opened.array, range.intent.writes())?;
+            targets::note_use(opened, range.intent.writes())?;
             overtaking::note_range_in_step(&range.intent, opened);
         }
         return Ok(txn);
     }
     if !writes {
         let txn = call(options).map_err(report)?;
-        if let Some(at) = watched_pin(options.at) {
-            for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
-                let spans = overtaking::spans_read(&range.intent, opened);
-                pins::note_read(at, opened.array.id, &opened.array.spec.name, &spans)?;
-            }
-        }
         if watches_reads(options.at) {
-            for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
-                if options.at.is_none() {
-                    targets::note_use(&opened.array, false)?;
+            for (position, ((range, _), opened)) in ranges.iter().zip(txn.ranges()).enumerate() {
+                if let (None, Intent::Read(index)) = (options.at, &range.intent) {
+                    targets::note_use(opened, false)?;
+                    inputs::note_range(&txn, position, index);
                 }
                 overtaking::note_range_read(&range.intent, opened)?;
             }
@@ -211,12 +271,22 @@ pub(crate) fn begin(
         return Ok(txn);
     }
     admit("write")?;
-    if options.batch.is_some() || fence(pool).is_none() {
-        return call(options).map_err(report);
+    let is_fenced = options.batch.is_none() && fence(pool).is_some();
+    let may_defer_lock = options.may_defer_lock && !is_fenced;
+    let txn = call(BeginOptions { may_defer_lock, ..options }).map_err(report)?;
+    if is_fenced {
+        fence_in(pool, txn.id());
     }
-    call(BeginOptions { may_defer_lock: false, ..options })
-        .map_err(report)
-        .inspect(|txn| fence_in(pool, txn.id()))
+    if may_restart() && !IS_EXEMPT.get() {
+        for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
+            if rules().step.load(SeqCst) != 0 {
+                overtaking::note_range_in_step(&range.intent, opened);
+            } else if range.intent.writes() {
+                inputs::note_own_change(opened.array.id.0, overtaking::loops());
+            }
+        }
+    }
+    Ok(txn)
 }
 
 /// Makes the commit of a transaction or a batch conditional on the job's record.

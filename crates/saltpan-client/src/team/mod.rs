@@ -3,8 +3,8 @@
 //! A step is a batch. Rank 0 commits it together with a `checkpoint`: the job's progress and every
 //! rank's state. That commit is conditional on the job's `record`, which a launcher changes before it
 //! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
-//! what a restart would do twice, and reads that it would answer otherwise (`overtaking`, `pins`). A
-//! restart must also enter the same loops (`trail`), find the same arrays (`targets`), and have
+//! what a restart would do twice, and reads that it would answer otherwise (`overtaking`, `pins`, `inputs`).
+//! A restart must also enter the same loops (`trail`), find the same arrays (`targets`), and have
 //! the same [`Variables`].
 
 mod channel;
@@ -13,6 +13,7 @@ mod environment;
 mod exit;
 mod fence;
 pub(crate) mod guard;
+mod inputs;
 mod overtaking;
 mod pins;
 pub mod record;
@@ -34,10 +35,10 @@ use self::channel::Channel;
 pub use self::checkpoint::{MAX_STATE_BYTES, State};
 use self::environment::Origin;
 pub(crate) use self::environment::label;
-pub use self::environment::{rank_variables, slurm_step};
+pub use self::environment::{may_restart, rank_variables, slurm_step};
 pub use self::guard::{
-    admit_attribute_read, admit_key_read, admit_length_read, begin_repeatable, end_repeatable,
-    note_attribute_change, note_pin,
+    admit_attribute_read, admit_key_read, admit_length_read, admit_pinned_read, begin_repeatable,
+    end_repeatable, note_attribute_change, note_input, note_pin, watches_inputs,
 };
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;
@@ -100,12 +101,12 @@ impl Team {
         Ok(self.calls()?.0.exchange(Op::Broadcast { root }, own)?.remove(&root).unwrap_or_default())
     }
 
-    /// Combines all ranks' values, element by element. The result's bits do not depend on where the
-    /// ranks run.
-    pub fn allreduce(&self, values: &[u8], element: Element, how: Reduction) -> Result<Vec<u8>> {
+    /// Combines all ranks' values, element by element and in place. The result's bits do not depend
+    /// on where the ranks run.
+    pub fn allreduce(&self, values: &mut [u8], element: Element, how: Reduction) -> Result<()> {
         let count = (values.len() / element.bytes()) as u64;
         let op = Op::Reduce { reduction: how, element, count };
-        Ok(self.calls()?.0.exchange(op, values)?.remove(&0).unwrap_or_default())
+        self.calls()?.0.reduce(op, values)
     }
 
     /// Gives every rank the bytes of all, in the order of their ranks.

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::pins::{self, Changes};
 use super::targets::{self, Targets};
 use crate::per_process::PerProcess;
-use crate::{ArrayId, Axis, Intent, Opened, Reason, Result, lock};
+use crate::{ArrayId, Axis, Intent, Opened, Reason, Result, Version, lock};
 
 /// Stands for an array's length, and for all of a key's value.
 pub(super) const WHOLE: Range<u64> = u64::MAX - 1..u64::MAX;
@@ -182,9 +182,9 @@ pub(super) fn set_loops(loops: u64) {
 pub(super) fn restore(
     past: PastReads,
     (changes, targets): (Changes, Targets),
-    progress: Progress,
+    (progress, checkpoint_at): (Progress, Version),
 ) -> Result<Watch> {
-    targets::restore(&targets, progress);
+    targets::restore(&targets, progress, checkpoint_at);
     pins::restore(changes.clone());
     let mut local = local();
     local.overtaken = past.overtaken.clone();

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::overtaking::WHOLE;
 use crate::per_process::PerProcess;
-use crate::{ArrayId, Reason, Result, Version, lock};
+use crate::{ArrayId, Reason, Result, lock};
 
 /// Once steps have changed more arrays, all others count as changed too.
 const MAX_ARRAYS: usize = 1024;
@@ -103,8 +103,6 @@ impl Reads {
 
 #[derive(Default)]
 struct Local {
-    /// How many loops had ended when each version was first pinned.
-    pins: BTreeMap<Version, u64>,
     reads: Reads,
     /// Those of the earlier attempts.
     committed: Changes,
@@ -128,19 +126,19 @@ pub(super) fn restore(committed: Changes) {
     local().committed = committed;
 }
 
-pub(super) fn note_pin(version: Version, loops: u64) {
-    local().pins.entry(version).or_insert(loops);
+/// Whether a step of an earlier attempt has changed this array.
+pub(super) fn steps_have_changed(array: ArrayId) -> bool {
+    local().committed.arrays.contains_key(&array)
 }
 
-/// Fails if this version is such a snapshot's, and a restart has given it later bytes here.
+/// Fails if a restart has given later bytes here to a snapshot that was taken after so many loops.
 pub(super) fn note_read(
-    at: Version,
+    loops: u64,
     array: ArrayId,
     name: &str,
     spans: &[Range<u64>],
 ) -> Result<()> {
     let mut local = local();
-    let Some(&loops) = local.pins.get(&at) else { return Ok(()) };
     if local.committed.overtake(array, spans, loops) {
         return Err(Reason::NotRepeatable.error(advice(name)));
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::channel::Channel;
 use super::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
 use super::environment::Keeping;
+use super::inputs::{self, Inputs, Opening};
 use super::overtaking::{self, Report, Watch};
 use super::record::{Fence, Phase, Record};
 use super::requeue::Run;
@@ -75,9 +76,10 @@ struct Vote {
     finishes: bool,
     may_restart: bool,
     warning: Option<String>,
-    /// With the rank's trail.
+    /// With the rank's trail and inputs.
     state: Vec<u8>,
     report: Report,
+    opening: Opening,
 }
 
 pub(super) struct Steps {
@@ -105,6 +107,7 @@ pub(super) struct Steps {
     /// Rank 0 has the open step's.
     batch: Option<Transaction>,
     watch: Watch,
+    opening: Opening,
 }
 
 impl Steps {
@@ -127,6 +130,7 @@ impl Steps {
             count: 0,
             batch: None,
             watch: Watch::default(),
+            opening: Opening::default(),
         };
         let fence = match &steps.keeping {
             Keeping::Launcher { fence, .. } => Some(*fence),
@@ -158,6 +162,7 @@ impl Steps {
         let progress = checkpoint.progress()?;
         fence.is_restart |= progress.total_steps > 0;
         guard::set_fence(fence);
+        let mut seen = Inputs::default();
         if progress.total_steps > 0 {
             if let Keeping::Launcher { team, .. } = &self.keeping {
                 let plan = Record::parse_own(pool.open(checkpoint.path())?)?.plan;
@@ -166,10 +171,13 @@ impl Steps {
                 }
             }
             exit::set_behind(true);
-            (self.committed_state, self.first_trail) = checkpoint.state(channel.rank)?;
+            (self.committed_state, self.first_trail, seen) = checkpoint.state(channel.rank)?;
             let (reads, changes) = checkpoint.reads()?;
-            self.watch = overtaking::restore(reads, changes.unwrap_or_default(), progress)?;
+            let moment = (progress, checkpoint.last_change());
+            self.watch = overtaking::restore(reads, changes.unwrap_or_default(), moment)?;
         }
+        self.opening = checkpoint.opening()?;
+        inputs::restore(seen, self.opening.clone());
         (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
         Ok(())
     }
@@ -258,6 +266,15 @@ impl Steps {
             self.check_restart()?;
         } else if is_first && self.variables == Variables::Unseen && self.may_be_restarted() {
             self.warn(0, UNSEEN);
+        }
+        if count > 0 && self.may_be_restarted() {
+            let standing = (has_run, self.is_behind());
+            let compared = inputs::end_stretch(&channel.pool()?, self.loops - 1, standing);
+            // The loop has been counted, so it cannot be entered again.
+            let compared = compared.map_err(|it| self.refusal.insert(guard::report(it)).clone());
+            if let Some(problem) = compared? {
+                return Err(self.refuse(&problem));
+            }
         }
         self.position = if is_over { Position::Ended } else { Position::Entered };
         Ok(has_run)
@@ -356,7 +373,7 @@ impl Steps {
     }
 
     fn vote(&mut self, finishes: bool) -> Result<Vote> {
-        let state = codec::encode(&(&self.state, &self.trail)).to_vec();
+        let state = codec::encode(&(&self.state, &self.trail, inputs::recorded())).to_vec();
         let problem = match self.position {
             Position::Outside => return Err(no_step()),
             Position::Abandoned(step) => exit::abandoned(step),
@@ -376,7 +393,8 @@ impl Steps {
                 let may_restart =
                     matches!(self.variables, Variables::Checked | Variables::Declared);
                 let (warning, report) = (self.warning.take(), Report::take());
-                return Ok(Vote { place, finishes, may_restart, warning, state, report });
+                let opening = Opening::take();
+                return Ok(Vote { place, finishes, may_restart, warning, state, report, opening });
             }
         };
         Err(Error::BadValue(problem))
@@ -400,12 +418,24 @@ impl Steps {
             if is_over {
                 (progress.loops, progress.steps) = (progress.loops + 1, 0);
             }
-            self.commit(pool, &batch, progress, votes)?;
+            if let Some((fence, _)) = self.fence {
+                let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
+                let reads = (&self.watch.past, &self.watch.changes, &self.watch.targets);
+                checkpoint::stage(pool, (fence.record, batch.id()), progress, reads, &states)?;
+            }
+            self.commit(pool, &batch)?;
         } else if progress.steps >= self.count {
             return Err(Reason::NotRepeatable.error(format!(
                 "this loop has {} steps, but had more before the restart; keep its length the same",
                 self.count
             )));
+        } else if let Some((fence, _)) = self.fence
+            && let Some(opening) = self.opening.followed_by(votes.iter().map(|it| &it.opening))
+        {
+            let batch = Transaction::from(pool.batch()?);
+            checkpoint::stage_opening(pool, (fence.record, batch.id()), &opening)?;
+            self.commit(pool, &batch)?;
+            self.opening = opening;
         }
         // A drain waits for a job that a restart would end.
         let may_restart = votes.iter().all(|it| it.may_restart) && !self.watch.forbids_restart();
@@ -417,23 +447,9 @@ impl Steps {
         Ok(Verdict { progress, count: self.count, batch, is_leaving: !is_over && must_leave })
     }
 
-    fn commit(
-        &mut self,
-        pool: &Pool,
-        batch: &Transaction,
-        progress: Progress,
-        votes: &[Vote],
-    ) -> Result<()> {
+    fn commit(&mut self, pool: &Pool, batch: &Transaction) -> Result<()> {
         let mut revision = None;
         if let Some((fence, seen)) = self.fence {
-            let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
-            checkpoint::stage(
-                pool,
-                (fence.record, batch.id()),
-                progress,
-                (&self.watch.past, &self.watch.changes, &self.watch.targets),
-                &states,
-            )?;
             // The last attempt's last commit may have been decided before the restart, and have
             // become visible only after this attempt read the checkpoint.
             let expected = vec![Expected { bytes: Some(seen), ..fence.condition() }];

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::per_process::PerProcess;
-use crate::{ArrayId, ArrayInfo, Reason, Result, lock};
+use crate::{ArrayId, ArrayInfo, Opened, Reason, Result, Version, lock};
 
 /// Beyond this many, the one that steps have left alone for longest is forgotten.
 const MAX_ARRAYS: usize = 1024;
@@ -62,6 +62,8 @@ struct Local {
     written: Written,
     /// The arrays that must still be those of the earlier attempts.
     expected: Written,
+    /// When their checkpoint was last written.
+    checkpoint_at: Version,
 }
 
 fn local() -> MutexGuard<'static, Local> {
@@ -73,20 +75,24 @@ fn digest(array: &ArrayInfo) -> u64 {
     XxHash3_128::oneshot(array.spec.name.as_bytes()) as u64
 }
 
-pub(super) fn restore(targets: &Targets, progress: Progress) {
+pub(super) fn restore(targets: &Targets, progress: Progress, checkpoint_at: Version) {
     let lasts = |it: &Target| match it.lifetime {
         Lifetime::Job => true,
         Lifetime::Loop => it.loops == progress.loops,
         Lifetime::Step => false,
     };
     let lasting = targets.0.iter().filter(|(_, it)| lasts(it));
+    local().checkpoint_at = checkpoint_at;
     local().expected = lasting.map(|(&name, it)| (name, it.id)).collect();
 }
 
 /// The job opens a range. Fails if, at its first use since a restart, the array is another.
-pub(super) fn note_use(array: &ArrayInfo, is_written_by_step: bool) -> Result<()> {
+pub(super) fn note_use(opened: &Opened, is_written_by_step: bool) -> Result<()> {
+    let array = &opened.array;
     let (name, mut local) = (digest(array), local());
-    if local.expected.get(&name).is_some_and(|&id| id != array.id) {
+    // The undoing of a step makes its arrays anew, in the same change as the checkpoint.
+    let matches_checkpoint = opened.last_change == local.checkpoint_at;
+    if local.expected.get(&name).is_some_and(|&id| id != array.id) && !matches_checkpoint {
         return Err(Reason::NotRepeatable.error(format!(
             "the job cannot be restarted, because the array {:?} has been restored or made anew, and \
              so lacks the committed steps; start a new job from its first step",

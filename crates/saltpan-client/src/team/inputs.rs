@@ -1,0 +1,322 @@
+//! What a rank has read outside its steps. A restart must find the same, whoever may have changed it.
+//!
+//! The code between two loops is a *stretch*, numbered by the loops before it. Each step commits what
+//! the rank has seen so far. When a restart reaches a loop that has committed a step, it compares what
+//! it has seen in the stretch before. A read through a snapshot belongs to the stretch in which that was
+//! taken, and is compared when it is made.
+//!
+//! A step changes attributes at once, even if it never commits. So the attributes that a stretch has read
+//! are also saved before the loop's first step, in its [`Opening`].
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use saltpan_proto::codec;
+use saltpan_proto::local::BlockGrid;
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_128;
+
+use super::pins;
+use crate::per_process::PerProcess;
+use crate::{ArrayId, Index, Pool, Reason, Result, Transaction, Version, lock};
+
+/// So many inputs are kept one by one. The others share a digest.
+const MAX_LISTED: usize = 256;
+/// A stretch's reads of one array are compared by their bytes up to these limits, and else by version.
+const MAX_READS: usize = 256;
+const MAX_HASHED_BYTES: u64 = 1 << 20;
+/// For each of the two lists of an [`Opening`].
+const MAX_IN_OPENING: usize = 3000;
+/// These name the entries that have the first version which a stretch has read, and has pinned.
+const ANY_ARRAY: &str = "an array";
+const ANY_SNAPSHOT: &str = "a snapshot";
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Seen {
+    /// A value's digest, or an array's id.
+    digest: u64,
+    /// When an array was first read.
+    version: Option<Version>,
+    /// The digests of the ranges that were read, and of their bytes.
+    contents: Option<(u64, u64)>,
+}
+
+/// What the checkpoint keeps for each rank.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Inputs {
+    listed: BTreeMap<u64, Seen>,
+    /// The first stretch that has others, the sum of their digests, and their oldest version.
+    rest: Option<(u64, Seen)>,
+}
+
+/// What the record keeps of all ranks, from before the first step of the latest loop.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Opening {
+    /// The attributes that the stretch before that loop has read, with their values.
+    attributes: BTreeMap<u64, u64>,
+    /// What the job changes outside its steps, with the first stretch that does. The program has
+    /// said that such a change may be repeated.
+    changes: BTreeMap<u64, u64>,
+}
+
+impl Opening {
+    /// This process's part, since the last call.
+    pub fn take() -> Self {
+        std::mem::take(&mut local().unreported)
+    }
+
+    /// That of the next loop, given the ranks' parts. `None` if they have nothing to save.
+    pub fn followed_by<'a>(&self, parts: impl Iterator<Item = &'a Self>) -> Option<Self> {
+        let mut next = Self { changes: self.changes.clone(), ..Self::default() };
+        for part in parts {
+            part.attributes.iter().for_each(|(&key, &it)| add(&mut next.attributes, key, it));
+            part.changes.iter().for_each(|(&key, &it)| add(&mut next.changes, key, it));
+        }
+        (!next.attributes.is_empty() || next.changes != self.changes).then_some(next)
+    }
+
+    fn explains(&self, change: u64, stretch: u64) -> bool {
+        self.changes.get(&change).is_some_and(|&first| first <= stretch)
+    }
+}
+
+fn add(list: &mut BTreeMap<u64, u64>, key: u64, value: u64) {
+    if list.len() < MAX_IN_OPENING {
+        list.entry(key).or_insert(value);
+    }
+}
+
+/// One input of one stretch.
+#[derive(Default)]
+struct Input {
+    seen: Seen,
+    /// The change of the job's own that would explain a difference.
+    change: u64,
+    is_attribute: bool,
+    /// The ranges of an array by their digests, each with that of its bytes.
+    ranges: BTreeMap<u64, (Index, Option<u64>)>,
+    last_change: Version,
+    reads: usize,
+    read_bytes: u64,
+}
+
+#[derive(Default)]
+struct Local {
+    /// Those of the present stretch, by the words for them.
+    pending: BTreeMap<String, Input>,
+    inputs: Inputs,
+    /// This process's own sum of the inputs that are not listed.
+    rest: u64,
+    /// That of the earlier attempts.
+    opening: Opening,
+    unreported: Opening,
+    /// How many stretches were followed by a step of an earlier attempt.
+    repeated: u64,
+}
+
+fn local() -> MutexGuard<'static, Local> {
+    static LOCAL: PerProcess<Mutex<Local>> = PerProcess::new();
+    lock(LOCAL.get(|_| true, Mutex::default))
+}
+
+pub(super) fn digest(value: &impl Serialize) -> u64 {
+    XxHash3_128::oneshot(&codec::encode(value)) as u64
+}
+
+fn advice(what: &str) -> String {
+    format!(
+        "the job cannot be restarted, because it reads {what} outside its steps, and that has changed \
+         since; read it inside `team.repeatable()` if the newest value will do, or else in a step, such \
+         as `team.once()`, that keeps what you need in `team.state` or in an array"
+    )
+}
+
+pub(super) fn restore(inputs: Inputs, opening: Opening) {
+    let mut local = local();
+    (local.inputs, local.opening) = (inputs, opening);
+}
+
+/// What to commit.
+pub(super) fn recorded() -> Inputs {
+    local().inputs.clone()
+}
+
+/// The job makes a change outside its steps: to an array, given its id, or to a value.
+pub(super) fn note_own_change(change: u64, stretch: u64) {
+    add(&mut local().unreported.changes, change, stretch);
+}
+
+/// A value is read outside the steps. The last read counts, as a program may wait for an input.
+pub(super) fn note_value(what: String, digest: u64, change: u64) {
+    let seen = Seen { digest, ..Seen::default() };
+    local().pending.insert(what, Input { seen, change, ..Input::default() });
+}
+
+/// Likewise. `value` stands for the attribute with its value.
+pub(super) fn note_attribute(what: String, value: u64) {
+    let (seen, is_attribute) = (Seen { digest: value, ..Seen::default() }, true);
+    local().pending.insert(what, Input { seen, change: value, is_attribute, ..Input::default() });
+}
+
+/// A snapshot is taken outside the steps.
+pub(super) fn note_pin(version: Version) {
+    note_version(ANY_SNAPSHOT, version);
+}
+
+fn note_version(what: &str, version: Version) {
+    local().pending.entry(what.into()).or_default().seen.version.get_or_insert(version);
+}
+
+/// A range of a transaction is read outside the steps.
+pub(super) fn note_range(txn: &Transaction, position: usize, index: &Index) {
+    note_version(ANY_ARRAY, txn.version());
+    let (what, first) = Input::of_array(txn, position);
+    let len = BlockGrid::of(&txn.ranges()[position].selection).len;
+    let is_small = {
+        let mut local = local();
+        let has_room = local.pending.len() < MAX_LISTED;
+        let input = local.pending.entry(what.clone()).or_insert(first);
+        (input.reads, input.read_bytes) = (input.reads + 1, input.read_bytes.saturating_add(len));
+        has_room && input.reads <= MAX_READS && input.read_bytes <= MAX_HASHED_BYTES
+    };
+    let hash = || {
+        let mut bytes = vec![0; len as usize];
+        // The program's own read meets the same error.
+        txn.read_into(position, 0, &mut bytes).ok().map(|()| XxHash3_128::oneshot(&bytes) as u64)
+    };
+    let bytes = is_small.then(hash).flatten();
+    if let Some(input) = local().pending.get_mut(&what) {
+        let index = if input.ranges.len() < MAX_READS { index.clone() } else { Index::default() };
+        input.ranges.insert(digest(&index), (index, bytes));
+        input.last_change = txn.ranges()[position].last_change;
+    }
+}
+
+/// A range is read through a snapshot of an earlier stretch.
+pub(super) fn check_range(
+    pool: &Pool,
+    stretch: u64,
+    (txn, position): (&Transaction, usize),
+    index: &Index,
+) -> Result<()> {
+    let (what, mut input) = Input::of_array(txn, position);
+    input.ranges.insert(0, (index.clone(), None));
+    let (key, is_repeated) = (digest(&(&what, stretch)), stretch < local().repeated);
+    if is_repeated && input.has_changed(pool, (key, ANY_SNAPSHOT), stretch)? {
+        return Err(Reason::NotRepeatable.error(advice(&what)));
+    }
+    // The version to compare with stays that of the first attempt's snapshot.
+    local().list(key, Seen { version: None, ..input.seen });
+    Ok(())
+}
+
+/// A value is read through such a snapshot.
+pub(super) fn check_value(stretch: u64, what: &str, value: u64, change: u64) -> Result<()> {
+    let (key, mut local) = (digest(&(what, stretch)), local());
+    let is_other = local.inputs.listed.get(&key).is_some_and(|it| it.digest != value);
+    if is_other && stretch < local.repeated && !local.opening.explains(change, stretch) {
+        return Err(Reason::NotRepeatable.error(advice(what)));
+    }
+    local.list(key, Seen { digest: value, ..Seen::default() });
+    Ok(())
+}
+
+/// The program has reached the loop after a stretch. If it `is_repeated`, gives why the job may not go on.
+pub(super) fn end_stretch(
+    pool: &Pool,
+    stretch: u64,
+    (is_repeated, is_behind): (bool, bool),
+) -> Result<Option<String>> {
+    let pending = std::mem::take(&mut local().pending);
+    for (what, mut input) in pending {
+        let key = digest(&(&what, stretch));
+        let bytes = Option::<Vec<_>>::from_iter(input.ranges.values().map(|it| it.1));
+        let ranges = digest(&Vec::from_iter(input.ranges.keys()));
+        input.seen.contents = bytes.filter(|it| !it.is_empty()).map(|it| (ranges, digest(&it)));
+        if is_repeated && input.has_changed(pool, (key, ANY_ARRAY), stretch)? {
+            return Ok(Some(advice(&what)));
+        }
+        let mut local = local();
+        if input.is_attribute && !is_repeated {
+            let is_other = local.opening.attributes.get(&key).is_some_and(|&it| it != input.change);
+            if is_other && !local.opening.explains(input.change, stretch) {
+                return Ok(Some(advice(&what)));
+            }
+            add(&mut local.unreported.attributes, key, input.change);
+        }
+        local.keep(key, input.seen, stretch);
+    }
+    let Local { inputs, rest, repeated, .. } = &mut *local();
+    *repeated += u64::from(is_repeated);
+    if let Some((_, seen)) = inputs.rest.as_mut().filter(|_| !is_behind) {
+        if is_repeated && seen.digest != *rest {
+            return Ok(Some(advice("one of many arrays, attributes or files")));
+        }
+        seen.digest = *rest;
+    }
+    Ok(None)
+}
+
+impl Local {
+    /// False if there is no room.
+    fn list(&mut self, key: u64, seen: Seen) -> bool {
+        let listed = &mut self.inputs.listed;
+        if listed.len() < MAX_LISTED {
+            listed.entry(key).or_insert(seen);
+        }
+        listed.contains_key(&key)
+    }
+
+    fn keep(&mut self, key: u64, seen: Seen, stretch: u64) {
+        if !self.list(key, seen) {
+            let (first, rest) = self.inputs.rest.get_or_insert((stretch, Seen::default()));
+            if stretch >= *first {
+                rest.version = rest.version.or(seen.version);
+                self.rest = self.rest.wrapping_add(digest(&(key, seen.digest)));
+            }
+        }
+    }
+}
+
+impl Input {
+    fn of_array(txn: &Transaction, position: usize) -> (String, Self) {
+        let opened = &txn.ranges()[position];
+        let (id, last_change) = (opened.array.id.0, opened.last_change);
+        let seen = Seen { digest: id, version: Some(txn.version()), contents: None };
+        let what = format!("the array {:?}", opened.array.spec.name);
+        (what, Self { seen, change: id, last_change, ..Self::default() })
+    }
+
+    /// Whether it may differ from what an earlier attempt saw, or would have seen, in this stretch.
+    fn has_changed(&self, pool: &Pool, (key, any): (u64, &str), stretch: u64) -> Result<bool> {
+        let (now, array) = (self.seen, ArrayId(self.seen.digest));
+        let since = {
+            let Local { inputs, opening, .. } = &*local();
+            let then = inputs.listed.get(&key);
+            let mut changes = then.map(|it| it.digest).into_iter().chain([self.change]);
+            if changes.any(|change| opening.explains(change, stretch)) {
+                return Ok(false);
+            }
+            match then.and_then(|it| it.contents).zip(now.contents) {
+                Some((then, now)) if then.0 == now.0 => return Ok(then.1 != now.1),
+                _ if then.is_some_and(|it| it.digest != now.digest) => return Ok(true),
+                _ => {}
+            }
+            let rest = inputs.rest.as_ref().filter(|it| it.0 <= stretch).map(|it| &it.1);
+            let any = inputs.listed.get(&digest(&(any, stretch)));
+            [then, any, rest].into_iter().find_map(|it| it?.version)
+        };
+        // Versions do not say who wrote. What the job's own steps overtake is judged elsewhere.
+        let is_newer = |&since: &Version| self.last_change > since && now.version > Some(since);
+        if let Some(since) = since.filter(is_newer).filter(|_| !pins::steps_have_changed(array)) {
+            for (index, _) in self.ranges.values() {
+                match pool.wait_for_change(array, index.clone(), since, Some(Duration::ZERO)) {
+                    Err(error) if error.reason() == Some(Reason::NoChange) => {}
+                    changed => return changed.map(|_| true),
+                }
+            }
+        }
+        Ok(false)
+    }
+}
