@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import operator
 import os
-import pickle
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
@@ -19,6 +18,7 @@ from saltpan._repeatable import repeatable
 from saltpan._restarts import files
 from saltpan._restarts.stack import Maker, Stack
 from saltpan._restarts.variables import Variables
+from saltpan._team_messages import exchange
 from saltpan._team_state import State
 from saltpan.pool import Pool, _connected
 from saltpan.transaction import Transaction
@@ -114,12 +114,12 @@ class Team:
         """The `value` of rank `root`, which may be anything that can be pickled."""
         if not 0 <= operator.index(root) < self.size:
             raise ValueError(f"there is no rank {root} in a team of {self.size}")
-        own = pickle.dumps(value) if self.rank == root else b""
-        return pickle.loads(self._native.broadcast(own, root))
+        own = value if self.rank == root else None
+        return exchange(own, lambda data: [self._native.broadcast(data, root)])[0]
 
     def allgather(self, value: _T) -> list[_T]:
         """The `value` of every rank, in order. It may be anything that can be pickled."""
-        return [pickle.loads(part) for part in self._native.allgather(pickle.dumps(value))]
+        return exchange(value, self._native.allgather)
 
     def allreduce(self, value: Any, op: Literal["sum", "prod", "min", "max"] = "sum") -> Any:
         """Combine the numbers of all ranks, or their arrays element by element.

@@ -116,6 +116,30 @@ def test_a_sum_of_half_a_nodes_memory_spills(start_pool, rows: int) -> None:
         assert job.finish().split() == ["True"] * 4
 
 
+@pytest.mark.parametrize("call", ["team.broadcast(grid)", "team.allgather({0: grid[:40]})[1][0]"])
+def test_other_collective_calls_of_large_arrays_spill(start_pool, call: str) -> None:
+    code = f"grid = np.ones((135, 2**17)); print(({call} == 1).all())"
+    with launched(start_pool(5), 4, python(code)) as job:
+        assert job.finish().split() == ["True"] * 4
+
+
+def test_large_arrays_of_any_layout_arrive_whole(stand_ins, pool) -> None:
+    code = """
+        def arrays(rank):
+            a = np.arange(rank * 300_000.0).reshape(-1, 500)
+            a.flags.writeable = False
+            return [a, a, a.T, a[:, ::2], a.T[::-1], a.astype(">i4"),
+                    a.astype("M8[s]"), a.view("f4,i4")]
+        got = [*team.allgather(arrays(team.rank)), team.broadcast(arrays(team.rank), root=1)]
+        for rank, given in zip([0, 1, 2, 1], got):
+            assert given[0] is given[1]
+            for a, b in zip(given, arrays(rank)):
+                assert a.flags.writeable and np.array_equal(a, b)
+    """
+    with launched(stand_ins, 3, python(code)) as job:
+        job.finish()
+
+
 def _run_beside_cut_links(scenario: str, folder: Path, links: int) -> int:
     if not (isolating := isolating_command()):
         pytest.skip("needs network namespaces and nftables")

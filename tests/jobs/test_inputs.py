@@ -80,7 +80,7 @@ def test_an_input_that_has_changed_since_a_committed_step_is_named(stand_ins, po
     [trial] = trials(stand_ins, program)
     unbegun, *begun = trial.endings
     # With no step committed the job takes the new input, unless its own step may have changed that.
-    assert bool(unbegun[0]) == (case == "attribute" or MANY in program)
+    assert bool(unbegun[0]) == (case == "attribute")
     refusals = trial._replace(endings=begun).refusals()
     assert len(refusals) >= len(begun) - 1  # After its last step, a job reads no snapshot again.
     assert all(named in it and "has changed since" in it for it in refusals), refusals

@@ -252,6 +252,30 @@ REFUSED = {
     ),
     "function between loops": ("`total`", YEARS.format(before="", between="note()")),
     "start of the next call": ("`total`", YEARS.format(before="seen.append(a[0])", between="")),
+    "attribute of an array": ("`u`", adding(ARRAYS + "u.day = 0", "u.day += 1", "u.day")),
+    "attribute of the pool": ("`pool`", adding("pool.day = 0", "pool.day += 1", "pool.day")),
+    **{
+        f"generator {name}": (
+            "`total`",
+            ALIAS
+            + "def starts():\n for year in range(2): yield total.copy()\n"
+            + f"{head}:\n for step in team.steps(2): moment(); total += first + 1\nresult(total)",
+        )
+        for name, head in [
+            ("called", "for first in starts()"),
+            ("named", "g = starts()\nfor first in g"),
+        ]
+    },
+    "end of a context": (
+        "`total`",
+        loop(
+            ALIAS + "import contextlib; seen = []\n"
+            "@contextlib.contextmanager\ndef phase():\n yield\n seen.append(total[0])\n"
+            "with phase():\n for step in team.once(): total += 1",
+            "total += 1",
+            "seen",
+        ),
+    ),
     "attribute of the team": ("`team.day`", adding("team.day = 0", "team.day += 1", "team.day")),
     "netCDF handle": (
         "`nc`",
@@ -347,6 +371,13 @@ OTHER_LOOPS = {
             ("pop", "while left: run(left.pop())"),
         ]
     },
+    "settings that are left": """
+        for run in [{"rate": it / 2} for it in range(3) if it / 2 not in team.state]:
+            for step in team.once():
+                moment()
+                team.state[run["rate"]] = 1
+        result(sorted(team.state))
+        """,
     "output named by a listing": loop(
         ARRAYS + "u = pool.create(f'{home}/{len(pool.list(home))}', 1)", GROW, "u[0]"
     ),
@@ -460,6 +491,14 @@ CARRIED_ON = {
         "c = team.state['c'] = c + points[2:]",
         "c",
     ),
+    "members in the state": """
+        members = team.state["members"] = [{"days": 0}, {"days": 0}]
+        for settings in [{"rate": 1}, {"rate": 2}]:
+            for step in team.steps(2):
+                moment()
+                members[step.number]["days"] += settings["rate"]
+        result(members)
+        """,
     "constant on the team": adding("team.rate = 2", "", "team.rate"),
     "handles of inputs": adding(
         FILES + "import zarr; nc, z = netCDF4.Dataset('1.nc'), zarr.ones(3)", "", "nc.n + z[0]"

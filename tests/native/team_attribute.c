@@ -21,9 +21,9 @@ int main(int argc, char **argv) {
         OK(saltpan_next_step(team, &step));
         if (step < 0) return 0;
         snprintf(text, sizeof text, "%d", first + (int)step + 1);
-        saltpan_begin_repeatable();
+        saltpan_begin_repeatable(team);
         OK(saltpan_set_attr(pool, "u", argv[1], text));
-        saltpan_end_repeatable();
+        saltpan_end_repeatable(team);
         if (getenv("FIRST_RUN") && step == atoi(argv[2])) return 9;
     }
 }

@@ -43,6 +43,7 @@ _HANDLES = (
     *("matplotlib", "rich", "tqdm"),
 )
 """Modules whose objects stand for connections, locks or displays, and hold no results."""
+_OWN_ATTRIBUTES = frozenset(["dtype", "id", "name", "ndim", "node", "scratch"])
 _FILE_LIBRARIES = ("h5netcdf", "h5py", "netCDF4")
 
 _identities: dict[int, tuple[weakref.ref[Any], int]] = {}
@@ -178,7 +179,9 @@ class Fingerprints:
         if kind in (bytearray, memoryview):
             return self._array(np.asarray(value))
         if issubclass(kind, Node):
-            return value.name, value.version
+            return value.name, value.version, *self._added(value)
+        if kind.__module__ == "saltpan.pool":
+            return self._added(value) or None
         if issubclass(kind, Pin):
             return value.version
         if issubclass(kind, Transaction):
@@ -192,6 +195,11 @@ class Fingerprints:
         if is_of_handles(kind.__module__) or issubclass(kind, property | weakref.ref):
             return None
         return self._other(value, kind)
+
+    def _added(self, value: Any) -> tuple[int, ...]:
+        """The digests of the attributes that the program has set on a pool, an array or a group."""
+        added = (it for it in vars(value).items() if not it[0].startswith("_"))
+        return tuple(self._digest(it) for it in added if it[0] not in _OWN_ATTRIBUTES)
 
     def _other(self, value: Any, kind: type) -> Any:
         if issubclass(kind, MappingView):

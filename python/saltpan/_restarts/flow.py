@@ -29,6 +29,10 @@ _COMPREHENSIONS = frozenset(["<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>
 _LOOKUPS = frozenset(["locals", "globals", "dir", "eval", "exec"])
 _OUTPUT = frozenset(["print", "debug", "info", "warning"])
 _HARMLESS = _OUTPUT | {"steps", "once", "barrier", "range"}
+_PLAIN_ITERABLES = _HARMLESS | {
+    *("arange", "enumerate", "items", "keys", "len", "linspace", "list", "reversed", "sorted"),
+    *("tqdm", "tuple", "values", "zip"),
+}
 
 
 class Reads(NamedTuple):
@@ -154,6 +158,7 @@ class Flow:
         for at in self._leading_to(ends, among - stops) - ends:
             read, written = self._names[at]
             assigned |= written
+            uses |= {(name, None) for it in self._held(at) for name in self._names[it][0]}
             if read and (end is None or not self._is_handed(at, end)):
                 then = self._all[at + 1]
                 is_part = self._all[at].opname in _LOADS and then.opname in _ATTRIBUTES
@@ -162,6 +167,22 @@ class Flow:
         if self.looks_names_up:
             hidden += [*self._code.co_varnames, *self._code.co_names, *self._code.co_cellvars]
         return Way(frozenset(uses | {(name, None) for name in hidden}), frozenset(assigned))
+
+    def _held(self, at: int) -> range:
+        """The expression that has made the iterator or the context which an instruction resumes.
+
+        Code in such an object may use, only now, all that the expression has mentioned.
+        """
+        own = self._all[at]
+        opener = "GET_ITER" if own.opname == "FOR_ITER" else "BEFORE_WITH"
+        is_exit = own.opname in _CALLS and self._callee(at) is None
+        for end in range(at - 1, 0, -1) if self.is_for(at) or is_exit else ():
+            if (self._all[end].opname, self._all[end].positions) == (opener, own.positions):
+                start = end
+                while start and _has(own.positions, self._all[start - 1].positions):
+                    start -= 1
+                return range(0) if self._callee(end - 1) == "range" else range(start, end)
+        return range(0)
 
     def _has_steps(self, at: int) -> bool:
         """Whether it is plainly a loop over `team.steps` or `team.once`."""
@@ -255,8 +276,16 @@ class Flow:
         )
         return frozenset(name for it in direct for name in self._names[it][1])
 
-    def _reads(self, starts: tuple[int, ...], until: frozenset[int] = frozenset()) -> Reads:
-        """From `starts` on; with `until`, only on the ways to one of those instructions."""
+    def _reads(
+        self,
+        starts: tuple[int, ...],
+        until: frozenset[int] = frozenset(),
+        iterators: frozenset[str] = frozenset(),
+    ) -> Reads:
+        """From `starts` on; with `until`, only on the ways to one of those instructions.
+
+        `iterators` are the variables that may run code when a `for` takes an item from them.
+        """
         ways = self._reachable(starts, until, with_errors=True)
         if until:
             ways = self._leading_to(until, ways)
@@ -269,6 +298,10 @@ class Flow:
             read, written = self._names[at]
             found |= read - assigned[at]
             calls |= self._all[at].opname in _CALLS and self._callee(at) not in _HARMLESS
+            for it in self._held(at) if until else ():
+                found |= self._names[it][0] - assigned[at]
+                calls |= not iterators.isdisjoint(self._names[it][0])
+                calls |= self._all[it].opname in _CALLS and self._callee(it) not in _PLAIN_ITERABLES
             done = assigned[at] | written if written else assigned[at]
             for it in self._ways_on(at):
                 if it not in assigned or not assigned[it] <= done:

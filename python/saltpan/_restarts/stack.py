@@ -154,6 +154,8 @@ class Stack:
         self.place: Place = tuple((k, it.flow.site(it.at)) for k, it in self._frames.items())
         self._modules = set(_own_modules())
         self._called_back = {scope for scope, it in self._frames.items() if it.is_called_back()}
+        held = (pair for it in self._frames.values() for pair in it.variables().items())
+        self._iterators = frozenset(name for name, it in held if hasattr(type(it), "__next__"))
 
         driving = list(self._frames.values())[len(own) - len(drivers) :]
         flow = flow_of(maker.code)
@@ -177,28 +179,34 @@ class Stack:
         turns: list[Any] = []
         for it in self._frames.values():
             if names := it.flow.loop_targets(it.at):
-                turns += map(_label, map(it.variables().get, names))
+                turns += map(label_of, map(it.variables().get, names))
         return hash_bytes(repr((self._origin, turns)).encode(), 0)
 
     def new_modules(self) -> list[str]:
         """The program's modules that have been imported since the loop was entered."""
         return [name for name in _own_modules() if name not in self._modules]
 
-    def turns(self) -> Iterator[tuple[Key, str]]:
-        """The names and numbers that a `while`, or the like of `map`, has chosen for the loop."""
-        live, is_in_while = self.liveness(is_done=False), False
+    def items(self) -> Iterator[tuple[Key, Any]]:
+        """The items of the `for` loops around it, and the arguments of other recurring calls."""
+        is_in_while = False
         for scope, it in self._frames.items():
+            targets = it.flow.loop_targets(it.at)
             given = it.parameters() if is_in_while or scope in self._called_back else ()
-            for name, value in it.variables().items() if given else ():
-                if name in given and (label := _label(value)):
-                    yield (scope, name), label
-            is_in_while = it.flow.may_recur(it.at) and not it.flow.loop_targets(it.at)
+            for name, value in it.variables().items() if given or targets else ():
+                if name in given or name in targets:
+                    yield (scope, name), value
+            is_in_while = it.flow.may_recur(it.at) and not targets
+
+    def turns(self) -> Iterator[tuple[Key, str]]:
+        """The names and numbers that a `while` around the loop has chosen for it to work on."""
+        live = self.liveness(is_done=False)
+        for scope, it in self._frames.items():
             names = it.flow.set_by_while(it.at)
             for name, value in it.variables().items() if names else ():
                 is_label = isinstance(value, int | str | np.integer | PurePath | Node)
                 is_used = live.may_read((scope, name)) or scope != self.place[-1][0]
                 if name in names and is_label and is_used:
-                    yield (scope, name), _label(value)
+                    yield (scope, name), label_of(value)
 
     def variables(self) -> Iterator[tuple[Key, Any]]:
         """Those of the frames and of the program's modules, and the global random generators."""
@@ -239,7 +247,9 @@ class Stack:
             until = last.flow.find(frozenset(it[-1][1] for it in (*places, self.place)))
             may_recur = self._called_back or any(it.flow.may_recur(it.at) for _, it in outer)
             if is_near and not (may_recur and last.flow.way(last.at, None, until)):
-                reads = last.flow.reads(last.flow.after(last.at, is_done=True), until)
+                reads = last.flow.reads(
+                    last.flow.after(last.at, is_done=True), until, self._iterators
+                )
                 whole = self.liveness(is_done=True)
                 others = whole.frames if reads.calls else {}
                 return Liveness(others | {scope: reads}, whole.has_hidden, reads.calls)
@@ -337,10 +347,10 @@ def _wrappers(frames: list[FrameType]) -> set[type]:
     }
 
 
-def _label(value: Any) -> Any:
+def label_of(value: Any) -> Any:
     """What tells one turn of a `for` from another, if it is plain enough to be sure of."""
     if isinstance(value, tuple):
-        return list(map(_label, value))
+        return list(map(label_of, value))
     if isinstance(value, Node):
         return value.name
     return str(value) if isinstance(value, int | float | str | np.generic | date | PurePath) else ""

@@ -19,13 +19,14 @@ from saltpan import _native
 from saltpan._restarts import files
 from saltpan._restarts.between import Reach
 from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arrays, shared_memory
-from saltpan._restarts.stack import HIDDEN, TEAM, Key, Liveness, Place, Stack, is_own
+from saltpan._restarts.stack import HIDDEN, TEAM, Key, Liveness, Place, Stack, is_own, label_of
 from saltpan._team_state import State, attributes
 from saltpan.array import Array
 
 _STATE_KEY = "variables"
 _ATTRIBUTE_DEPTH = 3
 _MAX_PARTS = 256
+_MAX_FIELDS = 64
 _MAX_NAMED = 5
 _ABSENT = -2
 _SHARING = "<sharing>"
@@ -117,7 +118,7 @@ class Variables:
         now |= self._sharing(stack)
         held = ((key, it) for key, it, _ in self._values(stack) if type(it) is Array)
         self._arrays = {key: it.name for key, it in held if not it.scratch}
-        for key, label in stack.turns():
+        for key, label in (*stack.turns(), *self._item_labels(stack)):
             self._turns[key] = _native.hash_bytes(repr(label).encode(), self._turns.get(key, 0))
         if self._last is not None:
             self._record.successors.setdefault(self._last.place, set()).add(stack.place)
@@ -232,6 +233,18 @@ class Variables:
         unread &= self._record.unread.get(last.place, unread)
         self._record.unread[last.place] = unread
         return unread
+
+    def _item_labels(self, stack: Stack) -> Iterator[tuple[Key, Any]]:
+        """What tells the items that the loop works on from others: they, or their plain fields."""
+        in_state = self._in_state()
+        for key, value in stack.items():
+            fields = dict(enumerate(value)) if type(value) is list else value
+            fields = fields if type(fields) is dict else _parts(key, value) or {}
+            found = {key: value}
+            if id(value) not in in_state and len(fields) <= _MAX_FIELDS:
+                found |= {(*key, str(label_of(name))): it for name, it in fields.items()}
+            labels = [label_of(it) for part, it in found.items() if not self._is_transient(part)]
+            yield key, labels
 
     def _lost_output(self) -> str | None:
         for path in files.lost(self._record.outputs, self._cleared):

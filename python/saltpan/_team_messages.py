@@ -1,0 +1,66 @@
+"""Python values in a team's collective calls.
+
+Large NumPy arrays travel beside the pickle, in slabs, since the memory of `bytes` cannot spill.
+"""
+
+import io
+import itertools
+import pickle
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan._memory import SLAB_BYTES
+
+
+def exchange(value: Any, call: Callable[[bytes], list[bytes]]) -> list[Any]:
+    """Pass a value to a collective call, which gives the bytes of each rank that sends."""
+    pickler = _Pickler(pickled := io.BytesIO())
+    pickler.dump(value)
+    forms = [(it.shape, it.dtype, "F" if it.flags.fnc else "C") for it in pickler.arrays]
+    messages = [pickle.loads(it) for it in call(pickle.dumps((forms, pickled.getvalue())))]
+    arrays = [[np.empty(*form) for form in forms] for forms, _ in messages]
+    own = _slabs(pickler.arrays)
+    for targets in itertools.zip_longest(*map(_slabs, arrays)) if any(arrays) else ():
+        for target, part in zip(targets, call(bytes(next(own, b""))), strict=True):
+            if target is not None:
+                target[:] = part
+    return [_load(data, held) for (_, data), held in zip(messages, arrays, strict=True)]
+
+
+def _slabs(arrays: Iterable[NDArray[Any]]) -> Iterator[memoryview]:
+    for array in arrays:
+        data = (array.T if array.flags.fnc else array).ravel().view(np.uint8).data
+        yield from (data[at : at + SLAB_BYTES] for at in range(0, len(data), SLAB_BYTES))
+
+
+class _LargeArray(int):
+    """Stands in a pickle for the array with this number."""
+
+
+class _Pickler(pickle.Pickler):
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.arrays: list[NDArray[Any]] = []
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is not np.ndarray or value.dtype.hasobject or value.nbytes <= SLAB_BYTES:
+            return NotImplemented
+        self.arrays.append(value)
+        return _LargeArray, (len(self.arrays) - 1,)
+
+
+class _Unpickler(pickle.Unpickler):
+    arrays: list[NDArray[Any]]
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self.arrays.__getitem__ if found is _LargeArray else found
+
+
+def _load(data: bytes, arrays: list[NDArray[Any]]) -> Any:
+    unpickler = _Unpickler(io.BytesIO(data))
+    unpickler.arrays = arrays
+    return unpickler.load()
