@@ -118,8 +118,8 @@ pub enum Edit {
     SetStorage { name: String, storage: String },
     /// Changes who may use an array or a group. Only an operator may give it away.
     SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
-    /// Makes an array the newest form of a deleted one, so that `chmod` and `purge` reach that too. It
-    /// does nothing if that is another owner's, is in no snapshot, or has a form that still exists.
+    /// Says that an array is a restored copy of another. Once that has been deleted or replaced, `chmod` and
+    /// `purge` of the copy reach it too. It does nothing if that is another owner's, or is in no snapshot.
     /// One that is renamed over another of the same owner needs no such edit.
     Succeed { name: String, predecessor: ArrayId },
     /// Changes nothing, and fails unless another transaction still holds its locks. So breaking them

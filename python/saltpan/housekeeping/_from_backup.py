@@ -121,7 +121,12 @@ class _FromBackup:
             arrays = self._pool._connection().list_tree(self._prefix, False).arrays if gone else []
         except InDoubt:
             return {it.name: [Access(it.owner, it.group, 0o600)] for it in gone}
-        ids = {(each.name, each.owner): each.id for each in arrays}
-        heirs = [replace(it, id=ids.get((it.name, it.owner))) for it in gone]
+        ids = {each.name: each.id for each in arrays}
+        heirs = [replace(it, id=ids.get(it.name)) for it in gone]
         found = accesses_to(self._pool, heirs, version, is_kept=False)
-        return {it.name: accesses for it, accesses in zip(gone, found, strict=True)}
+        # Anyone can take a name. So another owner's array closes the copy, and does not get it.
+        return {
+            it.name: guards if guards[0].owner == it.owner else [Access.of(it), *guards]
+            for it, guards in zip(gone, found, strict=True)
+            if guards
+        }

@@ -46,11 +46,11 @@ class HiddenTree:
         return {info.name[start:]: Array(self._pool, info) for info in listed}
 
     def finish(
-        self, texts: Mapping[str, Texts], accesses: Mapping[str, Access], deleted: Mapping[str, int]
+        self, texts: Mapping[str, Texts], accesses: Mapping[str, Access], sources: Mapping[str, int]
     ) -> None:
         """Give some groups other attributes and layouts, and then give out permissions.
 
-        `deleted` has the ids of the deleted arrays that some copies bring back.
+        `sources` has the ids of the arrays that the copies bring back.
         """
         edits: list[_Edit] = []
         for name, (attrs, layout) in texts.items():
@@ -58,7 +58,7 @@ class HiddenTree:
             edits.append(("SetLayout", {"name": self.name_of(name), "layout": layout}))
         for name, access in accesses.items():
             edits.append(("SetAccess", {"name": self.name_of(name), **access._asdict()}))
-        for name, id in deleted.items():
+        for name, id in sources.items():
             edits.append(("Succeed", {"name": self.name_of(name), "predecessor": id}))
         self._edit(edits)
 

@@ -184,11 +184,9 @@ class Restore:
         swapped, merged = plan.placement.swapped, {*plan.placement.merged}
         accesses = {name: it for name, it in plan.accesses.items() if name not in merged}
         accesses |= {name: Access.of(plan.live.groups[name]) for name in swapped}
-        # The directory sees for itself which live array a copy replaces, but not which deleted one.
-        live_ids = {each.id for each in plan.live.arrays.values()}
         saved_ids = {} if self._to else {at: self._wanted[at].id for at in self._array_names()}
-        deleted = {at: id for at, id in saved_ids.items() if id is not None and id not in live_ids}
-        hidden.finish({name: plan.records.texts[name] for name in swapped}, accesses, deleted)
+        sources = {at: id for at, id in saved_ids.items() if id is not None}
+        hidden.finish({name: plan.records.texts[name] for name in swapped}, accesses, sources)
 
     def _revise(self, revision: Revision, hidden: HiddenTree, plan: _Plan) -> None:
         live, merged = plan.live, {*plan.placement.merged}

@@ -18,8 +18,7 @@ impl Arrays {
         if is_public(now) {
             return;
         }
-        let key = self.successions.key_of(id);
-        let mut forms = key.map_or_else(|| vec![id], |key| self.successions.forms(key).collect());
+        let mut forms = self.successions.forms_with(id);
         forms.retain(|&form| {
             self.get(form).is_some_and(|it| it.past_accesses().any(|then| both(then, now) != then))
         });

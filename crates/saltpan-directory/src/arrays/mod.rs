@@ -9,6 +9,7 @@ mod copies;
 mod edit;
 mod holds;
 mod joining;
+mod links;
 mod live;
 mod map;
 mod map_at;

@@ -2,13 +2,17 @@
 //!
 //! Each of its *forms* has an id and a record of its own, and a snapshot names the form that it saw.
 //! What `chmod`, `chown` and `purge` do to the newest form holds for them all.
+//!
+//! A restored copy is the array that it was copied from. Any other is the one whose name it takes.
 
 use imbl::{OrdMap, OrdSet};
 use saltpan_proto::{Access, ArrayId};
 use serde::{Deserialize, Serialize};
 
-/// The id of one of a succession's forms, which may have been collected since.
-type Key = ArrayId;
+use super::links::Links;
+
+/// Names a succession.
+type Key = u64;
 
 /// An array that has no other form is in none of these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +20,10 @@ pub(crate) struct Successions {
     keys: OrdMap<ArrayId, Key>,
     forms: OrdSet<(Key, ArrayId)>,
     shared: OrdMap<Key, Shared>,
+    /// What has replaced each form.
+    heirs: Links,
+    /// The restored copy of each form whose array still existed at the restore.
+    copies: Links,
 }
 
 /// What the forms of one array share.
@@ -59,6 +67,39 @@ impl Successions {
             self.dissolve(smaller).into_iter().for_each(|id| self.add(larger, id));
         }
         self.set_newest(ids[1], access);
+        self.heirs.set(ids[0], ids[1]);
+        self.copies.redirect(ids[0], Some(ids[1]));
+    }
+
+    /// All the forms of an array, which may have only this one.
+    pub fn forms_with(&self, id: ArrayId) -> Vec<ArrayId> {
+        self.key_of(id).map_or_else(|| vec![id], |key| self.forms(key).collect())
+    }
+
+    pub fn heir(&self, id: ArrayId) -> Option<ArrayId> {
+        self.heirs.target(id)
+    }
+
+    pub fn copy(&self, id: ArrayId) -> Option<ArrayId> {
+        self.copies.target(id)
+    }
+
+    pub fn note_copy(&mut self, [source, copy]: [ArrayId; 2]) {
+        self.copies.set(source, copy);
+    }
+
+    /// Takes a form, and those that it has replaced, from their array, and gives them to its copy.
+    pub fn give_to_copy(&mut self, [source, copy]: [ArrayId; 2], access: Access) {
+        self.copies.unset(source);
+        self.heirs.unset(source);
+        let key = self.key_of(copy).unwrap_or_else(|| self.start(copy, access));
+        let mut waiting = vec![source];
+        while let Some(form) = waiting.pop() {
+            waiting.extend(self.heirs.sources(form));
+            self.leave(form, |_| false);
+            self.add(key, form);
+        }
+        self.heirs.set(source, copy);
     }
 
     pub fn set_newest(&mut self, id: ArrayId, access: Access) {
@@ -74,6 +115,14 @@ impl Successions {
     /// Forgets a form of which no version is left. A last form that `exists` speaks for itself, but a
     /// deleted one must stay as closed as its successors were.
     pub fn remove(&mut self, id: ArrayId, exists: impl Fn(ArrayId) -> bool) {
+        let heir = self.heirs.unset(id);
+        self.heirs.redirect(id, heir);
+        self.copies.unset(id);
+        self.copies.redirect(id, None);
+        self.leave(id, exists);
+    }
+
+    fn leave(&mut self, id: ArrayId, exists: impl Fn(ArrayId) -> bool) {
         let Some(key) = self.keys.remove(&id) else { return };
         self.forms.remove(&(key, id));
         let Some(shared) = self.shared.get_mut(&key) else { return };
@@ -88,9 +137,10 @@ impl Successions {
     }
 
     fn start(&mut self, id: ArrayId, access: Access) -> Key {
-        self.shared.insert(id, Shared { newest: id, access, last_name: String::new(), count: 0 });
-        self.add(id, id);
-        id
+        let key = self.shared.get_max().map_or(0, |(last, _)| last + 1);
+        self.shared.insert(key, Shared { newest: id, access, last_name: String::new(), count: 0 });
+        self.add(key, id);
+        key
     }
 
     fn add(&mut self, key: Key, id: ArrayId) {

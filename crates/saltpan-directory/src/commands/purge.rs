@@ -71,7 +71,8 @@ impl Directory {
         // An array that was only rewritten under this name, and lives on under another, is not meant.
         keys.retain(|&key| !successions.forms(key).any(|id| self.arrays.tree.is_visible(id)));
         keys.extend(found.iter().filter_map(|&id| successions.key_of(id)));
-        found.extend(keys.into_iter().flat_map(|key| successions.forms(key)).chain(deleted));
+        found.extend(deleted.into_iter().filter(|&id| successions.key_of(id).is_none()));
+        found.extend(keys.into_iter().flat_map(|key| successions.forms(key)));
         let found = found.into_iter().filter_map(|id| self.arrays.get(id));
         let found = Vec::from_iter(found.filter(|it| !it.is_group));
         let Some(any) = found.first() else {

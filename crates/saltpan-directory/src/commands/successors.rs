@@ -1,6 +1,9 @@
 //! Which array takes a deleted one's place. See [`crate::arrays::Successions`].
 
-use saltpan_proto::{ArrayId, ArrayInfo, STAGING_PREFIX};
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use saltpan_proto::{Access, ArrayId, ArrayInfo, STAGING_PREFIX};
 
 use crate::Directory;
 use crate::snapshot::Snapshot;
@@ -11,15 +14,62 @@ impl Directory {
         if let Some(array) = self.arrays.get(id).filter(|_| !name.starts_with(STAGING_PREFIX)) {
             let access = array.access;
             self.arrays.successions.note_deletion(id, name, access);
-            self.arrays.tree.find(name).into_iter().for_each(|heir| self.succeed(id, heir));
+            let namesake = self.arrays.tree.find(name);
+            let restored = self.restored_forms(id, namesake);
+            let mut left = self.arrays.successions.forms_with(id);
+            for &(ids, access) in &restored {
+                self.arrays.successions.give_to_copy(ids, access);
+            }
+            let key = |id| self.arrays.successions.key_of(id);
+            let taken = BTreeSet::from_iter(restored.iter().map(|&([_, copy], _)| key(copy)));
+            left.retain(|&form| !taken.contains(&key(form)));
+            let heir = restored.last().map(|&([_, copy], _)| copy).or(namesake);
+            let last = left.iter().max_by_key(|&&form| form == id);
+            last.zip(heir).into_iter().for_each(|(&form, heir)| self.succeed(form, heir));
         }
     }
 
+    /// Notes that an array, which may still be hidden, is a restored copy of another.
+    pub(crate) fn note_restored(&mut self, ids @ [source, _]: [ArrayId; 2]) {
+        let arrays = &self.arrays;
+        let Some(access) = arrays.get(source).map(|it| arrays.access_now(it)) else { return };
+        let forms = arrays.successions.forms_with(source);
+        let is_anothers_copy = |&form: &ArrayId| {
+            arrays.tree.is_hidden(form) && arrays.successions.heir(source) != Some(form)
+        };
+        if forms.iter().any(|&form| arrays.tree.is_visible(form)) {
+            self.arrays.successions.note_copy(ids);
+        } else if forms.iter().any(is_anothers_copy) {
+            self.arrays.successions.give_to_copy(ids, access);
+        } else {
+            self.arrays.successions.join(ids, access);
+        }
+    }
+
+    /// The forms of an array that is being freed whose copies now stand for them, with the copies'
+    /// permissions. None does if the array lives on in a `namesake` that the same restore did not make.
+    fn restored_forms(
+        &self,
+        id: ArrayId,
+        namesake: Option<ArrayId>,
+    ) -> Vec<([ArrayId; 2], Access)> {
+        let arrays = &self.arrays;
+        let with_copy = |form| {
+            let (old, copy) = (arrays.get(form)?, arrays.get(arrays.successions.copy(form)?)?);
+            let stands_for_it = arrays.tree.is_visible(copy.id)
+                && arrays.access_now(old).owner == copy.access.owner
+                && namesake
+                    .is_none_or(|it| arrays.published_at(it) == arrays.published_at(copy.id));
+            stands_for_it.then_some(([form, copy.id], copy.access))
+        };
+        arrays.successions.forms_with(id).into_iter().filter_map(with_copy).collect()
+    }
+
     /// Format 8 did not record what replaced an array. It is taken to be what has the array's place in
-    /// its group, wherever a snapshot shows that to have moved, or else what has its last name.
+    /// its group, as the newest snapshot of it shows that, or else what has its last name.
     pub(crate) fn find_successors_of_format_8(&mut self) {
-        let (arrays, mut pairs) = (&self.arrays, Vec::new());
-        for snapshot in self.catalog.snapshots.values() {
+        let (arrays, mut pairs) = (&self.arrays, BTreeMap::new());
+        for snapshot in self.catalog.snapshots.values().sorted_by_key(|it| it.version) {
             for saved in snapshot.arrays.iter().filter(|it| arrays.existing(it.id).is_err()) {
                 let namesake = || arrays.tree.find(&arrays.name(saved.id));
                 let heir = self.in_place_of(saved, snapshot).or_else(namesake);

@@ -154,3 +154,29 @@ fn a_grant_to_a_part_may_close_the_cycle() {
     assert!(pool.holds(first) && !is_deadlocked(&pool, between));
     assert_eq!(waiting.map(|it| is_deadlocked(&pool, it)), [false, true]);
 }
+
+/// TOL13.
+#[test]
+fn an_array_that_format_8_saved_under_two_names_gets_one_successor() {
+    let mut pool = Pool::new(3);
+    pool.follow_format_8();
+    let snapshot =
+        |name: &str| CatalogChange::CreateSnapshot { name: name.into(), prefix: String::new() };
+    let [old, archived, _] =
+        ["incoming/a", "rewrite", "archive/a"].map(|it| pool.create(spec(it, &[8])));
+    pool.catalog(1, snapshot("2")).unwrap();
+    pool.replace(1, "incoming/a", "archive/a").unwrap();
+    pool.catalog(1, snapshot("1")).unwrap();
+    pool.replace(1, "rewrite", "archive/a").unwrap();
+    pool.create(spec("incoming/a", &[8]));
+    pool.must(Command::Maintenance(Maintenance::AdoptRules(Rules::Format9)));
+    for (name, mode) in [("archive/a", 0o400), ("incoming/a", 0o644)] {
+        let edit =
+            Edit::SetAccess { name: name.into(), owner: None, group: None, mode: Some(mode) };
+        pool.edit(1, edit).unwrap();
+    }
+    let query =
+        Query::Accesses { arrays: vec![old, archived], version: pool.version(), is_kept: false };
+    let Ok(Answer::Accesses(found)) = pool.directory.query(&query) else { panic!() };
+    assert_eq!([found[0][0].mode, found[1][0].mode], [0o400; 2]);
+}

@@ -260,10 +260,7 @@ impl Directory {
                 record.last_catalog_change = version;
             });
         }
-        for ids @ [old, _] in successors {
-            let access = self.arrays.get(old).map(|it| self.arrays.access_now(it));
-            access.into_iter().for_each(|access| self.arrays.successions.join(ids, access));
-        }
+        successors.into_iter().for_each(|ids| self.note_restored(ids));
         self.free_deleted(deleted);
     }
 }

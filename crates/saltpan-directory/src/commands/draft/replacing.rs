@@ -17,16 +17,10 @@ impl Draft<'_> {
             return Err(not_owned("array", name, access.owner));
         }
         let old = arrays.get(predecessor).filter(|it| !it.is_group && !it.snapshots.is_empty());
-        if !old.is_some_and(|it| it.is_deleted() && arrays.access_now(it).owner == access.owner) {
+        if id == predecessor || !old.is_some_and(|it| arrays.access_now(it).owner == access.owner) {
             return Ok(());
         }
-        let key = arrays.successions.key_of(predecessor);
-        for form in key.into_iter().flat_map(|key| arrays.successions.forms(key)) {
-            self.budget.spend(LEVEL_STEPS)?;
-            if self.plan.tree.is_visible(form) {
-                return Ok(());
-            }
-        }
+        self.budget.spend(LEVEL_STEPS * arrays.successions.forms_with(predecessor).len() as u64)?;
         self.plan.successors.push([predecessor, id]);
         Ok(())
     }

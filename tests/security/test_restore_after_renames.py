@@ -1,0 +1,28 @@
+"""A restored copy is the array that it was copied from, and not its name's last holder (TOL8)."""
+
+import pytest
+
+from saltpan.housekeeping import restore_snapshot
+from security.test_strangers import be  # noqa: F401
+from security.users import ALICE, BOB, acting, seen
+
+
+@pytest.mark.usefixtures("be")
+@pytest.mark.parametrize("mistake", ["control", "swap", "replace"])
+def test_a_purge_after_a_restore_spares_the_other_array(stand_ins, mistake):
+    with acting(stand_ins, ALICE) as alice:
+        alice.create("run/u", 1)[:] = 1
+        alice.create("run/v", 1)[:] = 2
+        alice.create_snapshot("before", "run")
+    with acting(stand_ins, BOB) as bob:
+        bob.create_snapshot("paper", "run/v")
+    with acting(stand_ins, ALICE) as alice:
+        if mistake == "swap":
+            alice.rename({"run/v": "run/u", "run/u": "run/v"})
+        elif mistake == "replace":
+            alice.rename({"run/v": "run/u"}, replacing="run/u")
+        restore_snapshot(alice, "before")
+        alice.delete_snapshot("before")
+        alice.purge("run/u")
+    with acting(stand_ins, BOB) as bob:
+        assert seen(bob, "run/v", "paper") == {2}
