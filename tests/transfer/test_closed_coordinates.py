@@ -2,12 +2,10 @@
 
 import pytest
 
-import saltpan
 from saltpan.transfer.export import export_dataset
 from support import as_user
 
 
-@pytest.mark.open_bug("MNT6", raises=saltpan.PermissionDenied)
 @pytest.mark.parametrize("mode", [0o600, 0o644], ids=["closed", "control"])
 def test_what_is_left_out_need_not_be_readable(stand_ins, tmp_path, second_user, mode):
     pool = stand_ins.connect()

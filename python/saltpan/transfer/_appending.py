@@ -12,13 +12,16 @@ from numpy.typing import NDArray
 from saltpan import _dataset, _encoding, _locks, _staging
 from saltpan._cf import LIMITS
 from saltpan._dataset import Dataset, Variable
+from saltpan._meaning import Meaning
 from saltpan._staging import Stage
 from saltpan.array import Array
 from saltpan.errors import Refused
+from saltpan.snapshot import Snapshot
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Coding
 from saltpan.transfer._copying import SourceError, tile_shape, tiles
 from saltpan.transfer._coverage import Box
+from saltpan.transfer._inheriting import Inherited
 from saltpan.transfer._mosaic import inside, shape_of, slices_of
 from saltpan.transfer._overlaps import MapFunction
 
@@ -86,6 +89,12 @@ class Append:
                 f"{name} has all that the files give; to add steps, say which dimension to join "
                 "along, such as `--along time`"
             )
+        self._fitted = [it for it in stored.variables if len(arrangement.holders[it.path]) > 1]
+        for each in (it for it in self._changed if isinstance(self._olds[it.path], Inherited)):
+            raise ValueError(
+                f"the files would change {self._olds[each.path].data.name!r}, which other groups "
+                "share; append files of the whole dataset, with that variable in the same group"
+            )
         if self._is_rewritten and self._overwritten:
             raise ValueError(
                 f"{name} would have to be rewritten, and cannot have steps replaced in the same "
@@ -139,13 +148,22 @@ class Append:
             for each in self._layout.variables if self._overwritten else self._new:
                 sizes.update(zip(each.dims or (), each.shape, strict=False))
             sizes |= {self._dim: None} if self._dim else {}
-            seen = self._stored.variables
+            seen = [it for it in self._stored.variables if not isinstance(it, Inherited)]
             now = _staging.expect_lengths(stage.revision, stage.pool, name, seen, sizes)
+            self._expect_meanings(stage, now)
             if self._new:
                 if now is None or name not in now.groups:
                     raise Refused(f"{name!r} was moved or deleted meanwhile; import again")
                 stage.graft([arrays[each.path] for each in self._new], now.groups)
             stage.revision.commit()
+
+    def _expect_meanings(self, stage: Stage, now: Snapshot | None) -> None:
+        """The files were fitted to stored units and codings. A new `history` is no obstacle."""
+        for then in (each.data for each in self._fitted):
+            array = now.get(then.name, then) if now else then
+            if key := Meaning.of(then._describe()).change(Meaning.of(array._describe())):
+                raise Refused(f"the `{key}` of {then.name!r} changed meanwhile; import again")
+            stage.revision.expect(then._id, then.name, entry=array.version)
 
     def _codings(self, variable: Variable) -> tuple[Coding, Coding]:
         """As it is stored, and as it is to be."""

@@ -1,4 +1,4 @@
-"""What an export of a name holds: all that is under it, and the coordinates which that needs.
+"""What a name stands for: all that is under it, and the coordinates which that needs.
 
 A variable's coordinates lie beside it or in a group above, so one variable, or one subgroup, is no
 dataset without them.
@@ -8,14 +8,15 @@ import contextlib
 import posixpath
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from itertools import product
+from typing import Literal
 
 from saltpan import _access, _cf, _dataset, _encoding
 from saltpan._dataset import Dataset, GroupMetadata, Variable, lineage
 from saltpan._native import ArrayInfo, GroupInfo, Listing
 from saltpan._node import picklable
-from saltpan.errors import NotFound
+from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
@@ -29,17 +30,22 @@ def chosen(
     pool: Pool, name: str, snapshot: str | None, variables: Collection[str] | None
 ) -> Iterator[tuple[Snapshot, Dataset]]:
     """The dataset to export, at one version: the newest, or that of a named snapshot."""
-    fixed, listed = (
-        _fix_newest(pool, name) if snapshot is None else (pool.open_snapshot(snapshot), [])
-    )
+    fixed, outer = fix(pool, name, snapshot)
     with fixed:
-        pinned = [each._describe() for each in fixed.values()]
-        others = [each for each in listed if each.name not in fixed]
-        outer = _outer(name, pinned, [*fixed.groups.values()], others)
         dataset = _dataset.read(fixed, name)
         fixed._warn_of_purged(name)
         dataset = _with_outer(dataset, fixed, name, outer)
         yield fixed, dataset if variables is None else _only(dataset, fixed, variables)
+
+
+def fix(pool: Pool, name: str, snapshot: str | None = None) -> tuple[Snapshot, list[str]]:
+    """A version of all that is under a name, and the names of the coordinates outside it."""
+    fixed, listed = (
+        _fix_newest(pool, name) if snapshot is None else (pool.open_snapshot(snapshot), [])
+    )
+    pinned = [each._describe() for each in fixed.values()]
+    others = [each for each in listed if each.name not in fixed]
+    return fixed, _outer(name, pinned, [*fixed.groups.values()], others)
 
 
 def _only(dataset: Dataset, fixed: Snapshot, paths: Collection[str]) -> Dataset:
@@ -60,17 +66,23 @@ def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[ArrayInfo]]:
     """Also gives the arrays of the groups above, which need be readable only if they are used."""
     listed: list[ArrayInfo] = []
 
-    def choose(listing: Listing) -> list[ArrayInfo]:
+    def choose(listing: Listing, *, of_any_length: bool) -> list[ArrayInfo]:
         listed[:] = listing.arrays
-        # Lengths are exact only once they are pinned, so this takes coordinates of any length.
-        alike = [_without_lengths(each) for each in listing.arrays]
+        alike = [*map(_without_lengths, listed)] if of_any_length else listed
         outer = {*_outer(name, alike, listing.groups)}
-        return [each for each in listing.arrays if each.name in outer or _is_under(each, name)]
+        return [each for each in listed if each.name in outer or _is_under(each, name)]
 
-    fixed = pool._pin(name, choose, "around")
+    def pin(top: str, reach: Literal["under", "around"]) -> Snapshot:
+        # Lengths are exact only once they are pinned. Those of a closed array cannot be.
+        try:
+            return pool._pin(top, partial(choose, of_any_length=True), reach)
+        except PermissionDenied:
+            return pool._pin(top, partial(choose, of_any_length=False), reach)
+
+    fixed = pin(name, "around")
     root, attrs = _root(name, fixed.groups), (each.attrs for each in fixed.values())
     if root != name and any("/" in word for it in attrs for word in _cf.named(it)):
-        return pool._pin(root, choose), listed  # A path may lead anywhere in the dataset.
+        return pin(root, "under"), listed  # A path may lead anywhere in the dataset.
     return fixed, listed
 
 

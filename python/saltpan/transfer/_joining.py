@@ -29,7 +29,7 @@ from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
-from saltpan.transfer import _planning, _repeats, _room, _tasks
+from saltpan.transfer import _choosing, _inheriting, _planning, _repeats, _room, _tasks
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Coding, InexactError
 from saltpan.transfer._copying import (
@@ -118,7 +118,10 @@ class Join:
         mapper: MapFunction,
         progress: bool,
     ) -> list[str]:
-        stored = _dataset.read(snapshot := self.pool.snapshot(self.name), self.name)
+        snapshot, outer = _choosing.fix(self.pool, self.name)
+        stored = _dataset.read(snapshot, self.name)
+        if self.name not in snapshot:
+            stored.variables += _inheriting.inherited(stored, [snapshot[at] for at in outer], files)
         old = Summary.of(repr(self.name), stored, self.rules.along, is_stored=True)
         if receipts.is_appended(old, files, self.start, partial(self._are_stored, stored)):
             return [path for path, form in old.forms.items() if old.sizes.keys() & form.dims]

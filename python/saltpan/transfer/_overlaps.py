@@ -94,7 +94,7 @@ def _is_settled(arrangement: Arrangement, comparison: _Comparison) -> bool:
         and one.checksums.get(path, False) == other.checksums.get(path)
     ):
         return True
-    if _is_one_series(arrangement, comparison):
+    if _is_one_series(arrangement, comparison) and not _rounded(arrangement, comparison):
         return bool(rules.overlap)
     return path in rules.lossy
 
@@ -104,7 +104,31 @@ def _is_one_series(arrangement: Arrangement, comparison: _Comparison) -> bool:
     one, other = (arrangement.sources[number].forms for number in _sources(comparison))
     data = [{path for path, form in it.items() if not form.is_coordinate} for it in (one, other)]
     is_same_data = data[0] == data[1] or not data[0].isdisjoint(data[1])
-    return is_same_data and not _is_fixed(arrangement, comparison)
+    is_fixed = _is_fixed(arrangement, comparison)
+    return is_same_data and not is_fixed and not _labels_what_stays(arrangement, comparison)
+
+
+def _labels_what_stays(arrangement: Arrangement, comparison: _Comparison) -> bool:
+    """Whether it is a coordinate of the source that gives way, and some of that one's data stay."""
+    sources, used = arrangement.sources, comparison.used.source
+    forms, axes = sources[comparison.unused.source].forms, arrangement.axes
+    if not forms[comparison.path].is_coordinate:
+        return False
+
+    def is_replaced(path: str) -> bool:
+        holders = chain.from_iterable(arrangement.holders[path])
+        return path in sources[used].forms or any(
+            number != comparison.unused.source
+            and all(axes[dim].runs[number] == axes[dim].runs[used] for dim in comparison.joined)
+            for number in holders
+        )
+
+    labelled = (at for at, it in forms.items() if {*comparison.joined} <= {*it.dims})
+    return not all(forms[path].is_coordinate or is_replaced(path) for path in labelled)
+
+
+def _rounded(arrangement: Arrangement, comparison: _Comparison) -> list[str]:
+    return [path for dim in comparison.joined for path in arrangement.axes[dim].rounded]
 
 
 def _meet(arrangement: Arrangement, comparison: _Comparison) -> bool:
@@ -162,6 +186,11 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
     is_shared = not comparison.is_grid or _meet(arrangement, comparison)
     if is_shared and _is_one_series(arrangement, comparison):
         place = arrangement.show(comparison.joined, [at for at, _ in comparison.used.box])
+        for label in _rounded(arrangement, comparison):
+            return ValueError(
+                f"once {label!r} is rounded, {later.source} has {place} of {earlier.source}, and "
+                f"other values of {path!r} there ({detail}); pass `--recode {label}` instead"
+            )
         if lead in comparison.joined and not _is_a_halo(arrangement, comparison):
             other = f", and its {path!r} has other values there ({detail})"
             return repeat_error(later.source, place, earlier.source, other)

@@ -5,6 +5,7 @@ names if the user has given a pattern, their labels, or else their order. Whatev
 equal times are one step.
 """
 
+import contextlib
 import os
 import re
 from collections import defaultdict
@@ -17,7 +18,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan.transfer import _labels, _ranking
+from saltpan.transfer._coding import InexactError
 from saltpan.transfer._editing import label_in_name
+from saltpan.transfer._labels import Labels
 from saltpan.transfer._ranking import MISSING, Ranks
 from saltpan.transfer._rules import Rules
 from saltpan.transfer._survey import Summary
@@ -54,6 +57,8 @@ class Axis:
     """The variables that tell one step from another, if all the sources have such."""
     shows_repeats: bool = False
     """Whether labels gave every step its place, so that one which comes twice has one place."""
+    rounded: list[str] = field(default_factory=list)
+    """Those of the labels that `--lossy` changes, so that different steps may look the same."""
     ranks: Mapping[int, int] = field(default_factory=dict)
     """The order of the sources, by their numbers, if it is that of their names."""
 
@@ -114,7 +119,9 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
         axis = None
         if has_labels and not (rules.allow_repeats and dim == lead):
             ranks = named.ranks if named else {}
-            axis = _by_labels(sources, lengths, dim, paths, ranks, is_series=is_series)
+            columns, rounded = _as_stored(sources, lengths, dim, paths, rules)
+            axis = _by_labels(sources, columns, dim, ranks, is_series=is_series)
+            axis = axis and replace(axis, label_paths=paths, rounded=rounded)
         if axis:
             axes[dim] = axis
             by_labels |= dim == lead
@@ -216,11 +223,38 @@ def _interned(runs: Iterable[Runs]) -> list[Runs]:
     return [known.setdefault(each, each) for each in runs]
 
 
-def _by_labels(
+def _as_stored(
     sources: Sequence[Summary],
     lengths: Sequence[int | None],
     dim: str,
     paths: list[str],
+    rules: Rules,
+) -> tuple[list[tuple[Labels, ...] | None], list[str]]:
+    """Each source's labels as a stored dataset would keep them, and the paths that this rounds."""
+    rounded = set()
+
+    def kept(source: Summary, path: str) -> Labels:
+        labels = source.labels[dim][path]
+        if sources[0].is_stored and path in rules.lossy and path not in rules.recode:
+            coding = sources[0].labels[dim].get(path, labels).coding
+            with contextlib.suppress(InexactError):  # The copying says what to do about that.
+                stored = Labels(labels.coding.convert(labels.raw, coding, lossy=True), coding)
+                if not _ranking.are_equal(labels, stored):
+                    rounded.add(path)
+                    return stored
+        return labels
+
+    columns = [
+        None if length is None else tuple(kept(each, path) for path in paths)
+        for each, length in zip(sources, lengths, strict=True)
+    ]
+    return columns, sorted(rounded)
+
+
+def _by_labels(
+    sources: Sequence[Summary],
+    columns: Sequence[tuple[Labels, ...] | None],
+    dim: str,
     ranks: Mapping[int, int],
     *,
     is_series: bool,
@@ -231,10 +265,6 @@ def _by_labels(
 
     Returns `None` if files are to be sorted, and some label is missing.
     """
-    columns = [
-        None if length is None else tuple(each.labels[dim][path] for path in paths)
-        for each, length in zip(sources, lengths, strict=True)
-    ]
     stored = columns[0] if sources[0].is_stored else None
     given = [it for it in dict.fromkeys(columns[sources[0].is_stored :]) if it]
     distinct = [it for it in dict.fromkeys(columns) if it]
@@ -256,8 +286,7 @@ def _by_labels(
         if (column := columns[number]) and (is_series or column not in found):
             found[column] = _runs(positions.add(steps[column]))
         runs[number] = found[column]
-    length = positions.length
-    return Axis(dim, length, runs, label_paths=paths, shows_repeats=is_complete, ranks=ranks)
+    return Axis(dim, positions.length, runs, shows_repeats=is_complete, ranks=ranks)
 
 
 class _Positions:

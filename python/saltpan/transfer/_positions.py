@@ -33,6 +33,25 @@ def pointers(dataset: Dataset, source: str) -> dict[str, Pointer]:
     return found
 
 
+def check_cut(whole: Dataset, part: Dataset) -> None:
+    """Raises `ValueError` if a part of each variable would leave such a variable wrong."""
+    cut = {
+        dim
+        for old, new in zip(whole.variables, part.variables, strict=True)
+        for dim, before, after in zip(old.dims or (), old.shape, new.shape, strict=False)
+        if before != after
+    }
+    variables = {each.path: each for each in whole.variables}
+    for owner in whole.variables if cut else ():
+        for variable, pointer in _declared(owner, variables):
+            own = (variable.dims or ()) if pointer.is_count else ()
+            for dim in sorted(cut & {*pointer.dims, *own}):
+                raise ValueError(
+                    f"{variable.path!r} holds counts or positions, which would be wrong for a "
+                    f"part of {dim!r}; export all of that dimension"
+                )
+
+
 def _declared(
     owner: Variable, variables: Mapping[str, Variable]
 ) -> Iterator[tuple[Variable, Pointer]]:

@@ -14,12 +14,12 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from saltpan import _native
+from saltpan._meaning import Meaning
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import NotFound, Refused, Unavailable
 from saltpan.pool import Pool
 from saltpan.xarray._coding import Codec
-from saltpan.xarray._meaning import Meaning
 
 Slices = tuple[slice, ...]
 

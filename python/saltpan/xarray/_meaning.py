@@ -4,16 +4,13 @@ from __future__ import annotations
 
 import re
 from collections.abc import Hashable
-from dataclasses import dataclass
 from typing import Any
 
 import xarray as xr
 
-from saltpan import _cf, _dataset, _encoding, _native
+from saltpan import _cf, _dataset
 
 _LAST_JULIAN_YEAR = 1582
-_DEFAULTED = (*_cf.CODING, "calendar")
-"""The absence of one of these has a meaning too."""
 
 
 def check_given(name: Hashable, given: xr.Variable, stored: _dataset.Variable) -> None:
@@ -50,26 +47,3 @@ def check_calendar(name: Hashable, given: xr.Variable, stored: xr.Variable) -> N
             f"{name!r} is stored in the calendar {calendar!r}; "
             "give times, or numbers that have that `calendar`"
         )
-
-
-@dataclass(frozen=True)
-class Meaning:
-    """The axes and attributes by which a write encodes values for an array, or reads its labels."""
-
-    name: str
-    dims: tuple[str, ...]
-    attrs: dict[str, Any]
-
-    @classmethod
-    def of(cls, array: _native.ArrayInfo) -> Meaning:
-        """Those that an array has."""
-        attrs = _encoding.decode_attrs(array.attrs)
-        kept = {key: attrs[key] for key in (*_cf.CODING, *_cf.MEANING) if key in attrs}
-        return cls(array.name, (*(array.dims or ()),), kept)
-
-    def change(self, now: Meaning) -> str | None:
-        """What has become different, if anything. Saying more of a value is no change."""
-        if self.dims and now.dims != self.dims:
-            return "dims"
-        changed = _cf.difference(self.attrs, now.attrs, _DEFAULTED)
-        return changed or _cf.conflict(self.attrs, now.attrs)

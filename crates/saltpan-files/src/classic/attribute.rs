@@ -132,6 +132,28 @@ impl Attribute {
         }
     }
 
+    /// The element that it masks, as `drop_misfit_fills` in Python has it. Text may spell a float, and
+    /// integers that are read with the other sign may have a fill of that sign.
+    pub(super) fn as_fill_of(&self, kind: Type, has_other_sign: bool) -> Option<Self> {
+        self.as_element_of(kind).or_else(|| match self {
+            Self::Text(text) if kind.is_float() => {
+                let number = str::from_utf8(text).ok()?.trim().parse().ok()?;
+                Self::Floats(Type::Double, vec![number]).as_element_of(kind)
+            }
+            _ if has_other_sign => {
+                let wide = [Type::Int64, Type::UnsignedInt64].map(|it| self.as_element_of(it));
+                let Self::Integers(_, one) = wide.into_iter().flatten().next()? else {
+                    return None;
+                };
+                let span = 1i128 << (8 * kind.bytes());
+                let same_bits = one[0] - one[0].signum() * span;
+                let fits = (-span / 2..span).contains(&one[0]);
+                Self::Integers(kind, vec![same_bits]).as_element_of(kind).filter(|_| fits)
+            }
+            _ => None,
+        })
+    }
+
     pub(super) fn kind(&self) -> Type {
         match *self {
             Self::Text(_) => Type::Char,

@@ -127,7 +127,8 @@ impl Variable {
             _ => {}
         }
         if let Some(given) = attributes.get(FILL_VALUE).cloned() {
-            match given.as_element_of(kind).filter(|_| dtype.kind != 'b') {
+            let has_other_sign = attributes.contains_key("_Unsigned");
+            match given.as_fill_of(kind, has_other_sign).filter(|_| dtype.kind != 'b') {
                 Some(fill) => attributes.insert(FILL_VALUE.into(), fill),
                 None => attributes.shift_remove(FILL_VALUE),
             };

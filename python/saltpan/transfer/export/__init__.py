@@ -12,8 +12,8 @@ from tqdm import tqdm
 from saltpan import _crew
 from saltpan._dataset import Dataset
 from saltpan.pool import Pool
-from saltpan.transfer import _formats
-from saltpan.transfer.export import _choosing, _helping, _replacing, _splitting, _subset
+from saltpan.transfer import _choosing, _formats, _positions
+from saltpan.transfer.export import _helping, _replacing, _splitting, _subset
 from saltpan.transfer.export._tiles import Copier
 
 Format = Literal["netcdf4", "classic", "zarr"]
@@ -82,6 +82,7 @@ def export_dataset(
         whole = _subset.narrowed(_subset.windowed(chosen), ranges or {})
         whole = _subset.stored_as(whole, chunks or {}, compress)
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
+        _positions.check_cut(chosen, next(iter(files.values())))
         find_old = partial(
             _find_old, path, files, format, is_split=bool(split), overwrite=overwrite
         )
