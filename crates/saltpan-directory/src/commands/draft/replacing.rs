@@ -17,7 +17,7 @@ impl Draft<'_> {
             return Err(not_owned("array", name, access.owner));
         }
         let old = arrays.get(predecessor).filter(|it| !it.is_group && !it.snapshots.is_empty());
-        if id == predecessor || !old.is_some_and(|it| arrays.access_now(it).owner == access.owner) {
+        if id == predecessor || old.is_none_or(|it| arrays.access_now(it).owner != access.owner) {
             return Ok(());
         }
         self.budget.spend(LEVEL_STEPS * arrays.successions.forms_with(predecessor).len() as u64)?;
