@@ -33,3 +33,10 @@
 
 **Cost.** A program that makes a spilled table read-only just to be safe, and stops if that fails or passes the wrappers by, used to run. It must now take that table from `mmap`.
 Each run of blocks that is mapped or unmapped, and each run of pieces that is saved, takes at least three more system calls: about 6 µs on a busy machine. Three of the C library's symbols are rewritten in every program that connects.
+
+## Why the rest stays open
+
+Spills now [keep their protections](one-mapping.md). What is left is a bare `mprotect` on a view, which changes no value: `test_a_views_protection_lasts_or_is_refused`.
+It cannot be made to last, since [no call replaces a mapping and keeps its rights](bug-CL71-mprotect-during-an-eviction.md), short of copying every block of every view as spills do. Only seccomp can make it fail.
+[CL20's filter](bug-CL20-bare-drops.md) was weighed for that, and not extended. Every program with a view would take `no_new_privs`, so that `sudo` and `fusermount` would fail in its
+children. And a view may take 85 TiB, so the zone would be two thirds of all addresses, in which no descendant could call `mprotect`.

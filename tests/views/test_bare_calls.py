@@ -20,7 +20,6 @@ DROP = r"""
 DONTNEED, GUARD_INSTALL, GUARD_REMOVE = "4", "102", "103"
 
 
-@pytest.mark.open_bug("CL20")
 @pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
 def test_a_dropped_page_of_a_spill_has_no_old_bytes(run_c, faults: str) -> None:
     settings = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": faults, "SALTPAN_SPILL": "always"}
@@ -28,8 +27,61 @@ def test_a_dropped_page_of_a_spill_has_no_old_bytes(run_c, faults: str) -> None:
     assert run_c(source, DONTNEED, seconds=60, **settings) in ("zeros", "refused")
 
 
-# Kernels before 6.13 have no guards.
+BY_SIGNAL = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "signal", "SALTPAN_SPILL": "always"}
+
+
+@pytest.mark.parametrize("taken_tib", [0, 55], ids=["alone", "beside_a_vast_mapping"])
+def test_without_userfaultfd_drops_are_refused_on_spills_alone(run_c, taken_tib: int) -> None:
+    source = r"""
+        #include <sys/uio.h>
+        static void check(void) {
+            int drops[] = {MADV_DONTNEED, MADV_FREE, MADV_REMOVE, MADV_WIPEONFORK, 24};
+            int self = syscall(SYS_pidfd_open, getpid(), 0);
+            for (int n = 0; n < 5; n++) {
+                EXPECT(bare(SYS_madvise, spill, 4096, drops[n]) == -EINVAL);
+                EXPECT(syscall(SYS_process_madvise, self, &(struct iovec){spill, 4096}, 1, drops[n], 0) < 0);
+            }
+            EXPECT(all_are(spill, 16 * MIB, 1));
+            volatile char *plain = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            *plain = 1, advise(plain, 4096, MADV_DONTNEED);
+            EXPECT(!*plain && !madvise(spill, 4096, MADV_DONTNEED) && !*spill);
+        }
+        int main(int count, char **words) {
+            mmap(0, atol(words[1]) << 40, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+            start(16 * MIB), memset(spill, 1, 16 * MIB);
+            EXPECT(status_of_child(check) == 0);
+            check();
+        }
+    """
+    assert run_c(_PRELUDE + source, taken_tib, seconds=60, **BY_SIGNAL) == ""
+
+
 @pytest.mark.open_bug("CL85", shows="often")
+@pytest.mark.parametrize(
+    "advice", [[GUARD_INSTALL, GUARD_REMOVE], [DONTNEED]], ids=["guard", "control"]
+)
+def test_advice_through_io_uring_leaves_no_old_bytes(run_c, advice: list[str]) -> None:
+    ring = r"""
+        #include <linux/io_uring.h>
+        static long by_ring(long number, volatile void *start, long bytes, long how) {
+            struct io_uring_params it = {0};
+            int ring = syscall(SYS_io_uring_setup, 1, &it), rights = PROT_READ | PROT_WRITE;
+            if (ring < 0) return -1;
+            char *queues = mmap(0, 4096, rights, MAP_SHARED, ring, IORING_OFF_SQ_RING);
+            struct io_uring_sqe *entry = mmap(0, 4096, rights, MAP_SHARED, ring, IORING_OFF_SQES);
+            entry->opcode = IORING_OP_MADVISE, entry->addr = (long)start;
+            entry->len = bytes, entry->fadvise_advice = how;
+            *(unsigned *)(queues + it.sq_off.tail) = 1;
+            EXPECT(syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, 0L, 0L) == 1);
+            return ((struct io_uring_cqe *)(queues + it.cq_off.cqes))->res;
+        }
+    """
+    source = _PRELUDE + ring + DROP.replace("bare(", "by_ring(")
+    printed = run_c(source, *advice, seconds=60, SALTPAN_HEAP="0", SALTPAN_FAULTS="user")
+    assert printed in ("zeros", "refused")
+
+
+# Kernels before 6.13 have no guards.
 @pytest.mark.parametrize("spill", [{"SALTPAN_SPILL": "always"}, {}], ids=["always", "control"])
 def test_a_guard_that_is_removed_leaves_no_old_bytes(run_c, spill: dict[str, str]) -> None:
     settings = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "user", **spill}

@@ -595,7 +595,8 @@ def test_an_allocation_that_cannot_be_ordinary_memory_fails(run_c, faults, is_fo
         assert printed == "spilled"
     else:
         assert printed.endswith("\nfailed")
-        assert printed.count("SALTPAN_SPILL=always") == 1
+        assert printed.count("cannot spill without userfaultfd") == 1
+        assert "SALTPAN_SPILL" not in printed
 
 
 def test_numpy_raises_for_a_temporary_that_cannot_spill(stand_ins, unprivileged, monkeypatch):

@@ -16,6 +16,7 @@ use crate::fork;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Link;
 use crate::per_process::PerProcess;
+use crate::trap::advice_filter::{refuse_drops, refuse_guards};
 use crate::{BLOCK_BYTES, Error, Pool, Result, has_ordinary_spills, lock, view};
 
 /// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.
@@ -25,8 +26,8 @@ use crate::{BLOCK_BYTES, Error, Pool, Result, has_ordinary_spills, lock, view};
 // program is killed for memory, or must have ordinary memory. See journal/heap-claims.md.
 const LIMIT_VARIABLE: &str = "SALTPAN_HEAP";
 /// `always` has allocations spill even where [`has_ordinary_spills`] is false.
-// Unset by default: such a spill misses an `madvise` or `mprotect` that passes no wrapper, and so
-// keeps old bytes or loses a protection. See journal/one-mapping.md.
+// Unset by default: such a spill is refused a bare `madvise` that drops pages, and cannot keep a
+// protection. See journal/one-mapping.md.
 const SPILL_VARIABLE: &str = "SALTPAN_SPILL";
 /// After this long the node is taken to be frozen, and its last word stands.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -144,7 +145,7 @@ pub(super) fn reserve(bytes: usize, may_spill: impl Fn() -> bool) -> Place {
     }
     let Some(pool) = claim.connect(settings).cloned() else { return Place::Heap(None) };
     drop(claim);
-    if settings.always_spills || (has_ordinary_spills() && super::guards::refuse()) {
+    if (has_ordinary_spills() || settings.always_spills && refuse_drops()) && refuse_guards() {
         return Place::Spill(pool);
     }
     lock(self::claim()).insist(settings, bytes)

@@ -5,7 +5,6 @@
 //! which the node keeps in memory or on flash.
 
 mod claim;
-mod guards;
 mod heap;
 mod malloc;
 mod spills;
@@ -88,8 +87,8 @@ fn refuse(bytes: usize) -> Address {
     if !HAS_TOLD.swap(true, Ordering::Relaxed) {
         background::warn(&format!(
             "an allocation of {} does not fit in memory, and cannot spill without userfaultfd, its \
-             write-protection (see `saltpan doctor`) and seccomp; if the program makes no `madvise` or `mprotect` \
-             call that bypasses the C library, set SALTPAN_SPILL=always",
+             write-protection (see `saltpan doctor`) and seccomp; allow those, or run the \
+             program on a larger node",
             Size(bytes as u64)
         ));
     }

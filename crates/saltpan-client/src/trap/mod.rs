@@ -3,6 +3,7 @@
 //! One listener thread serves the whole process's views, and another its spills. Each passes faults on
 //! to their pagers, and takes no lock whose holder could wait for it, so it is always there to listen.
 
+pub(crate) mod advice_filter;
 mod commit_limit;
 mod grace;
 mod heritage;

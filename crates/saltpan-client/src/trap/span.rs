@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rustix::io::{Errno, Result as SystemResult};
 
 use super::userfault::ZEROS;
-use super::{Fault, Heritage, Mechanism, Route, SpillPages, Trap, commit_limit};
+use super::{Fault, Heritage, Mechanism, Route, SpillPages, Trap, advice_filter, commit_limit};
 use crate::descriptor::PrivateFd;
 use crate::fork::{self, InChild};
 use crate::mapping::{self, Mapping, Rights};
@@ -75,6 +75,7 @@ impl Span {
             Some(Inherited { address: start, .. }) => unsafe {
                 mapping::forbid(start..start + bytes).map(|()| Mapping::adopt(start..start + bytes))
             },
+            None if is_temporary && spill.is_none() => advice_filter::reserve_undroppable(bytes),
             None if bytes < mapping::HUGE_PAGE => Mapping::reserve(bytes),
             None => Mapping::reserve_like(bytes, offset),
         };

@@ -1,0 +1,21 @@
+# CL85: a guard left a spill's old bytes (fixed but for `io_uring`)
+
+**Found by** a model that [tried to break spills](trial-of-memory.md).
+
+**How it showed.** With `SALTPAN_SPILL=always`, a guard was put on an evicted page and removed, and the page came back with its bytes.
+
+**Cause.** That setting left out [the filter](guards.md).
+
+**Fix.** Every process that spills takes the filter.
+
+**Tests.** `test_a_guard_that_is_removed_leaves_no_old_bytes`, and for the remainder `test_advice_through_io_uring_leaves_no_old_bytes`, which is expected to fail.
+
+**Cost.** A program that runs set-user-id programs after a large allocation needs `SALTPAN_HEAP=all`.
+
+**What is left.** `IORING_OP_MADVISE` passes no filter, and the kernel sends no event for a guard. A fix must notice the guard or make it fail.
+
+| Way | Why it does not serve |
+|---|---|
+| Notice it by a marker, or by `smaps` | Each leaves a gap in which a guard can come and go: see [guards](guards.md). |
+| Lock the spill, so that the call fails | A user may lock 8 MiB. |
+| Refuse `io_uring_setup` and `io_uring_enter` after the first spill | It stops every program that does its I/O so, and misses a ring that the kernel polls. |
