@@ -23,7 +23,6 @@ int main(int argc, char **argv) {
 """
 
 
-@pytest.mark.open_bug("CNX14")
 @pytest.mark.parametrize("case", ["missing", "tmpfs", "control"])
 def test_a_large_message_is_sent_or_advice_is_given(start_pool, public_dir, case):
     stand_ins = start_pool(3)

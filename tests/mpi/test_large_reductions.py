@@ -29,7 +29,6 @@ int main(int argc, char **argv) {
 """
 
 
-@pytest.mark.open_bug("CNX10")
 @pytest.mark.parametrize("parts", [1, 75], ids=["whole", "control"])
 def test_a_reduction_may_exceed_memory(start_pool, public_dir, parts):
     stand_ins = start_pool(3)

@@ -32,7 +32,6 @@ int main(int argc, char **argv) {
 """
 
 
-@pytest.mark.open_bug("CNX3")
 @pytest.mark.parametrize("row_kib", [256, 1024, 4096], ids=["256KiB", "1MiB", "control"])
 def test_pending_messages_may_exceed_memory(start_pool, public_dir, row_kib):
     stand_ins = start_pool(3)

@@ -291,7 +291,6 @@ def test_a_view_is_sent_whole_with_many_datatypes_alive(check_many_types, cause)
     check_many_types(cause, "view")
 
 
-@pytest.mark.open_bug("CL77", cases=[str(DEBIAN_MPICH)], shows="often")
 def test_plain_memory_is_sent_whole_with_many_datatypes_alive(check_many_types):
     check_many_types("types", "plain")
 

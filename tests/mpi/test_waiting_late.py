@@ -1,4 +1,4 @@
-"""A wait for a receive whose transaction has ended does not kill the rank in silence."""
+"""A receive whose transaction has failed can still be completed, and changes no other memory."""
 
 import sys
 
@@ -10,23 +10,32 @@ _PROGRAM = """
 import sys
 import numpy as np, saltpan
 from mpi4py import MPI
-world, array = MPI.COMM_WORLD, saltpan.connect().create("a", 1 << 17, "f8")
-try:
-    with array.write() as x:
-        request = world.Irecv(x, 0)
-        world.Send(np.ones(len(x)), 0)
-        if sys.argv[1] == "control":
-            request.Wait()
-        if sys.argv[1] != "refused":
-            raise ArithmeticError
-except (saltpan.Refused, ArithmeticError):
-    request.Wait()
+world, pool = MPI.COMM_WORLD, saltpan.connect()
+for length, is_kept in [(1 << 17, True), (1 << 18, False), (100, True), (101, False)]:
+    array = pool.create(f"a{length}", length, "f8")
+    try:
+        with array.write() as x:
+            request = world.Irecv(MPI.buffer.fromaddress(x.ctypes.data, x.nbytes), 0)
+            if sys.argv[1] == "control":
+                world.Send(np.ones(length).view("u1"), 0)
+                request.Wait()
+            if sys.argv[1] != "refused":
+                raise ArithmeticError
+        sys.exit("committed")
+    except (saltpan.Refused, ArithmeticError):
+        pass
+    if not is_kept:
+        del x  # The next view may get its addresses.
+    with array.write() as again:
+        if request:
+            world.Send(np.ones(length).view("u1"), 0)
+        request.Wait()
+    assert not array[:].any()
 print("alive")
 """
 
 
-@pytest.mark.open_bug("CNX2")
 @pytest.mark.parametrize("case", ["refused", "aborted", "control"])
-def test_a_late_wait_returns_or_gives_advice(stand_ins, public_dir, case):
+def test_a_late_wait_returns(stand_ins, public_dir, case):
     job = MPICH.run(stand_ins, public_dir, sys.executable, "-c", _PROGRAM, case, ranks=1)
-    assert "alive" in job.stdout or "saltpan: " in job.stdout, job.stdout
+    assert "alive" in job.stdout.splitlines(), job.stdout

@@ -10,7 +10,7 @@
 #define IGNORE MPI_STATUS_IGNORE
 
 enum { MANY = 2000, BYTES = 1 << 16 };
-enum { ALLTOALLW, IALLTOALLW, SENDRECV, SHORT, BSEND, REPLACE, IN_PLACE, CALLS };
+enum { ALLTOALLW, IALLTOALLW, SENDRECV, SHORT, BSEND, REPLACE, PACK, IN_PLACE, CALLS };
 static int me;
 
 static unsigned char byte_of(int rank, int at) { return 100 * rank + at % 97 + 1; }
@@ -51,6 +51,13 @@ static void exchange(unsigned char *x, int call, int size, int step, int offset)
     case REPLACE:
         MPI_Sendrecv_replace(x, 2, item, other, 0, other, 0, WORLD, IGNORE), to = 0;
         break;
+    case PACK: {
+        unsigned char message[BYTES];
+        int end = 5;
+        MPI_Pack(x, 2, item, message, BYTES, &end, WORLD);
+        MPI_Sendrecv(message + 5, end - 5, MPI_PACKED, other, 0, x + to, 2, item, other, 0, WORLD, IGNORE);
+        break;
+    }
     case IN_PLACE:
         MPI_Alltoall(MPI_IN_PLACE, 0, MPI_CHAR, x, 2, item, WORLD);
         to = other * 2 * size * step, from = me * 2 * size * step;
@@ -90,8 +97,7 @@ int main(int argc, char **argv) {
     for (int call = 0; call < CALLS; call++)
         for (int i = 0; i < 4; i++) {
             exchange(is_plain ? plain : x, call, sizes[i], 3, 0);
-            /* From BSEND on, MPI packs the program's own contiguous datatype, view or no view. */
-            if (is_plain || call < BSEND) exchange(is_plain ? plain : x, call, sizes[i], 1, 8 * (i % 2));
+            exchange(is_plain ? plain : x, call, sizes[i], 1, 8 * (i % 2));
         }
     for (int i = 0; i < pending; i++) MPI_Send(plain, 1, MPI_CHAR, !me, 7, WORLD);
     MPI_Waitall(pending, requests, MPI_STATUSES_IGNORE);

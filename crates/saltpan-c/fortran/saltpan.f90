@@ -489,6 +489,7 @@ contains
       end if
       extents(:axes) = extents(axes:1:-1)
       code = c_view(txn%handle, range - 1, data)
+      call c_explain_stores()
     end if
     call check(code, stat)
     viewed = code == saltpan_ok

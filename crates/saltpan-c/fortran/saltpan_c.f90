@@ -236,6 +236,9 @@ module saltpan_c
       integer(c_size_t), optional :: bytes
     end function
 
+    subroutine c_explain_stores() bind(c, name="saltpan_fortran_explain_stores")
+    end subroutine
+
     integer(c_int) function c_view_shape(txn, range, axes, shape) &
         bind(c, name="saltpan_view_shape")
       import

@@ -128,6 +128,6 @@ pub(crate) fn wrap_advice() {
     interface().inspect(|it| (it.wrap_advice)());
 }
 
-pub(crate) fn is_receiving(addresses: Range<usize>) -> bool {
-    interface().is_some_and(|it| (it.is_receiving)(addresses.start, addresses.end))
+pub(crate) fn end_receives(addresses: Range<usize>) -> bool {
+    interface().is_some_and(|it| (it.end_receives)(addresses.start, addresses.end))
 }

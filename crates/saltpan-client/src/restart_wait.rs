@@ -3,6 +3,8 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use saltpan_proto::Reason;
+
 use crate::{Error, Result, trust};
 
 /// In seconds. With 0, calls and loads fail as soon as the node has gone.
@@ -60,4 +62,20 @@ pub(crate) fn of_thread(configured: Duration) -> Duration {
 /// The pause before a background thread tries a node again that has been gone for so long.
 pub(crate) fn pause_after(gone_for: Duration) -> Duration {
     (gone_for / 32).clamp(TRY_EVERY, Duration::from_secs(1))
+}
+
+/// The pause before a claim is made again that has been refused so often. It stays well within the
+/// time for which a node awaits a program's next claim.
+pub(crate) fn pause_after_refusals(count: u32) -> Duration {
+    (TRY_EVERY * (1 << count.min(8))).min(Duration::from_secs(3))
+}
+
+/// Whether a node that has refused to give something back will always do so. Want of room, of a leader
+/// or of a holder may pass.
+pub(crate) fn is_final(refusal: &Error) -> bool {
+    refusal.reason() == Some(Reason::NotKept)
+        || !matches!(
+            refusal.clone().without_reason(),
+            Error::Unavailable(_) | Error::RangeLost { .. } | Error::NoSpace(_)
+        )
 }

@@ -16,6 +16,7 @@ use crate::link::Renewable;
 use crate::per_process::ProcessOwned;
 use crate::remote::{Remote, RemoteRange};
 use crate::renewal::{Begun, Renewals};
+use crate::restart_wait::is_final;
 use crate::session::Session;
 use crate::team::guard;
 use crate::view::interleaved;
@@ -352,7 +353,7 @@ impl Transaction {
         }
         let remote = open.remote_to_end(deadline - BATCH_COMMIT_RESERVE).map_err(as_refusal)?;
         let (link, txn) = (&remote.link, remote.handle);
-        let received = open.check_received();
+        let received = open.end_receives();
         let flushed = open.freeze_views(deadline - COMMIT_RESERVE, |_| true);
         if let Err(error) = received.and(flushed).and_then(|()| remote.check()) {
             let (_, freed) = link.ask(Call::GiveUp { txn });
@@ -385,6 +386,7 @@ impl Transaction {
             open.end_reading();
             return Ok(());
         }
+        let _ = open.end_receives();
         // A view that cannot be flushed keeps what it can in memory, and is loud about the rest.
         let _ = open.freeze_views(start + ABORT_FLUSH_LIMIT, View::is_shared);
         // A batch that nobody adopts is refused by the pool.
@@ -420,11 +422,10 @@ impl Renewable for Open {
         }
         let Ok(session) = self.renewals.connection.session() else { return false };
         let wait_limit = WaitLimit::until(running_time() + RENEW_WITHIN);
-        if let Some(batch) = self.batch {
-            let _ = self.renewals.batch(&session, batch, wait_limit);
-        }
-        let _ = self.renewals.ranges(&session, &ranges, wait_limit);
-        !session.link.is_broken()
+        let batch = self.batch.and_then(|it| self.renewals.batch(&session, it, wait_limit).err());
+        let claimed = self.renewals.ranges(&session, &ranges, wait_limit);
+        let claimed = claimed.unwrap_or_else(|error| vec![Err(error)]);
+        claimed.into_iter().filter_map(Result::err).chain(batch).all(|refusal| is_final(&refusal))
     }
 }
 
@@ -535,13 +536,9 @@ impl Open {
     }
 
     /// MPI receives into a copy, which reaches a view only when a wrapper sees the request complete.
-    fn check_received(&self) -> Result<()> {
-        let is_receiving = |view: &View| {
-            let start = view.as_ptr().addr();
-            crate::interposer::is_receiving(start..start + view.len())
-        };
-        let mut views = self.ranges.iter().filter_map(|range| range.view.try_read().ok());
-        if views.any(|view| view.as_ref().is_some_and(is_receiving)) {
+    fn end_receives(&self) -> Result<()> {
+        let views = self.ranges.iter().filter_map(|range| range.view.try_read().ok());
+        if views.filter(|view| view.as_ref().is_some_and(View::end_receives)).count() > 0 {
             let remedy = "MPI was still receiving into one of its views; complete the request \
                 first, by a call that was looked up after the program connected";
             return Err(Error::Refused(remedy.into()));

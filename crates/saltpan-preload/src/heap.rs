@@ -14,6 +14,7 @@ use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::preload::{LARGE_BYTES, Request, Spiller};
 
 use crate::callers::may_spill;
+use crate::mpi::temporaries;
 use crate::next::Next;
 use crate::{loaded, spans};
 
@@ -108,8 +109,11 @@ fn spiller_of(address: Address) -> Option<&'static Spiller> {
     SPILLER.get().copied().filter(|_| may_be && spans::contain(address, 1))
 }
 
+/// The size of an allocation that is not on the heap.
 fn spilled_bytes(address: Address) -> Option<usize> {
-    spiller_of(address).map(|spiller| (spiller.size_of)(address))
+    spiller_of(address)
+        .map(|spiller| (spiller.size_of)(address))
+        .or_else(|| temporaries::size_of(address))
 }
 
 /// Has the client stop counting an allocation on the heap, if it is large.
@@ -151,6 +155,8 @@ where
     }
     if KEEP_ON_HEAP.get() {
         return heap().map_or(null_mut(), on_heap);
+    } else if let Some(in_file) = temporaries::allocate(bytes) {
+        return in_file;
     }
     let context = (&raw mut on_heap).cast();
     // SAFETY: the context outlives the call.
@@ -205,7 +211,9 @@ unsafe extern "C" fn free(address: Address) {
     unsafe {
         if let Some(spiller) = spiller_of(address) {
             (spiller.free)(address);
-        } else if let Some(heap) = heap() {
+        } else if !temporaries::free(address)
+            && let Some(heap) = heap()
+        {
             forget(heap, address, true);
             (heap.free)(address);
         }

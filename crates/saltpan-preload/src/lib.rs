@@ -16,6 +16,7 @@ mod callers;
 mod client;
 mod fork;
 mod heap;
+mod layers;
 mod loaded;
 mod mpi;
 mod next;
@@ -41,7 +42,7 @@ pub static INTERFACE: Interface = Interface {
     remove_span: spans::remove,
     start_spilling: heap::start_spilling,
     keep_on_heap: heap::keep_on_heap,
-    is_receiving: mpi::is_receiving,
+    end_receives: mpi::end_receives,
     keep_fault_handler: signals::keep_fault_handler,
     add_fork_handlers: fork::add_handlers,
     wrap_advice: advice::wrap,

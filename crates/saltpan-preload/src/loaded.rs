@@ -307,6 +307,23 @@ pub fn redirect(wrapper_of: impl Fn(&CStr) -> Option<usize>, note: impl Fn(usize
     }
 }
 
+/// If the process's calls of a function go to another object than the C library, leads them to `wrapper`.
+/// `note` is first told where they went.
+pub fn precede_layer(name: &CStr, wrapper: usize, note: impl FnOnce(usize)) -> Option<()> {
+    // SAFETY: looking a name up has no other effect.
+    let of_c_library = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize;
+    crate::next::global(name).filter(|&it| it != of_c_library)?;
+    let layer = objects().into_iter().find(|it| it.defines(name)).filter(|it| !it.is_own())?;
+    let function = layer.symbol(name).filter(|&it| it != of_c_library)?;
+    note(function);
+    for (_, slot) in layer.functions()?.filter(|it| it.0 == name) {
+        layer.store(slot, wrapper.wrapping_sub(layer.base));
+    }
+    std::mem::forget(layer);
+    rebind(|_| true, |other, it| (other == name && it.bound_to == function).then_some(wrapper));
+    Some(())
+}
+
 /// Stores some bytes at each of some addresses in libraries' code. Returns whether it could.
 pub fn overwrite(mut changes: impl Iterator<Item = (usize, Vec<u8>)>) -> bool {
     let libraries = objects();

@@ -1,10 +1,10 @@
 //! Ordinary memory, for a copy of bytes that are in a view. Signal handlers may use large ones.
 
-use std::ffi::c_int;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::ffi::{c_char, c_int};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-use crate::support::{keeping_errno, uncancelled};
+use crate::support::{keeping_errno, lock, uncancelled, warn};
 use crate::{client, heap, writeback};
 
 /// A multiple of what direct I/O needs.
@@ -14,8 +14,13 @@ pub const PIECE_BYTES: usize = 1 << 20;
 const MIN_MAPPED_BYTES: usize = 512 << 10;
 /// Making a file for less would cost more than it saves.
 const MIN_FILE_BYTES: usize = 2 << 20;
+/// Lesser ones that must go to a file share one of this size.
+const SHARED_FILE_BYTES: usize = 4 * MIN_FILE_BYTES;
+const CACHE_LINE_BYTES: usize = 64;
+// From linux/magic.h.
+const RAMFS_MAGIC: u32 = 0x8584_58f6;
 
-/// What the large ones hold of the memory that the kernel cannot write out, spares included.
+/// What they hold of the memory that the kernel cannot write out, spares included.
 static ANONYMOUS_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// Mappings that have their pages already, which makes a message ten times quicker. Nobody waits for
 /// this lock, since its holder may be the interrupted thread, or gone in a fork.
@@ -24,7 +29,13 @@ static SPARES: Mutex<[Option<Mapping>; 16]> = Mutex::new([const { None }; _]);
 pub struct Staging {
     start: *mut u8,
     len: usize,
-    mapping: Option<Mapping>,
+    source: Source,
+}
+
+enum Source {
+    Heap,
+    Own(Mapping),
+    SharedFile { _mapping: Arc<Mapping> },
 }
 
 struct Mapping {
@@ -45,10 +56,40 @@ impl Staging {
             // SAFETY: any size may be asked for.
             let start = unsafe { libc::malloc(len.max(1)) }.cast::<u8>();
             heap::keep_on_heap(before);
-            return (!start.is_null()).then_some(Self { start, len, mapping: None });
+            return (!start.is_null()).then(|| {
+                ANONYMOUS_BYTES.fetch_add(len, Relaxed);
+                Self { start, len, source: Source::Heap }
+            });
         }
         let mapping = Mapping::spare(len).or_else(|| Mapping::new(len, touched_bytes.min(len)))?;
-        Some(Self { start: mapping.address as *mut u8, len, mapping: Some(mapping) })
+        Some(Self { start: mapping.address as *mut u8, len, source: Source::Own(mapping) })
+    }
+
+    /// Likewise for a caller that may keep any number of them, so that small ones must go to files too.
+    /// It is not for signal handlers.
+    pub fn one_of_many(len: usize, touched_bytes: usize) -> Option<Self> {
+        let is_shared = len < MIN_FILE_BYTES && !make_room(touched_bytes.min(len));
+        let shared = is_shared.then(|| Self::in_shared_file(len)).flatten();
+        shared.or_else(|| Self::new(len, touched_bytes))
+    }
+
+    fn in_shared_file(len: usize) -> Option<Self> {
+        /// The newest such file, and how much of it has been given out.
+        static NEWEST: Mutex<Option<(Arc<Mapping>, usize)>> = Mutex::new(None);
+        let mut newest = lock(&NEWEST);
+        let (file, at) = match newest.take() {
+            Some((file, _)) if Arc::strong_count(&file) == 1 => (file, 0),
+            Some((file, used)) if used + len <= file.len => (file, used),
+            _ => (Arc::new(Mapping::beyond_share(SHARED_FILE_BYTES, true)?), 0),
+        };
+        *newest = Some((Arc::clone(&file), (at + len).next_multiple_of(CACHE_LINE_BYTES)));
+        let start = (file.address + at) as *mut u8;
+        Some(Self { start, len, source: Source::SharedFile { _mapping: file } })
+    }
+
+    /// Whether it has a file to itself.
+    pub fn is_in_file(&self) -> bool {
+        matches!(&self.source, Source::Own(mapping) if mapping.anonymous_bytes == 0)
     }
 
     /// `len` bytes that will all be used, or one piece if they are too many and no file has room.
@@ -60,14 +101,14 @@ impl Staging {
             return Self::new(PIECE_BYTES, PIECE_BYTES);
         };
         let mapping = Mapping { address: start.expose_provenance(), len, anonymous_bytes: 0 };
-        Some(Self { start, len, mapping: Some(mapping) })
+        Some(Self { start, len, source: Source::Own(mapping) })
     }
 
     /// `len` bytes that nothing will use again, so the kernel may go on reading their pages.
     pub fn for_one_use(len: usize) -> Option<Self> {
         let start = map(len, -1)?;
         let mapping = Mapping { address: start.expose_provenance(), len, anonymous_bytes: 0 };
-        Some(Self { start, len, mapping: Some(mapping) })
+        Some(Self { start, len, source: Source::Own(mapping) })
     }
 
     pub fn address(&self) -> usize {
@@ -80,8 +121,7 @@ impl Staging {
     /// The bytes must be readable, and must fit.
     pub unsafe fn fill(&mut self, at: usize, from: *const u8, len: usize) {
         const STEP: usize = 2 * writeback::STEP_BYTES;
-        let is_large_file = self.len > writeback::MOST_DIRTY_BYTES
-            && self.mapping.as_ref().is_some_and(|it| it.anonymous_bytes == 0);
+        let is_large_file = self.len > writeback::MOST_DIRTY_BYTES && self.is_in_file();
         let mut end = at;
         while end < at + len {
             let start = end;
@@ -105,29 +145,42 @@ impl Staging {
 
 impl Drop for Staging {
     fn drop(&mut self) {
-        match self.mapping.take() {
-            Some(mapping) => mapping.keep_as_spare(),
-            // SAFETY: it came from `malloc`, and its user has finished with it.
-            None => unsafe { libc::free(self.start.cast()) },
+        match std::mem::replace(&mut self.source, Source::Heap) {
+            Source::Own(mapping) => mapping.keep_as_spare(),
+            Source::SharedFile { .. } => {}
+            Source::Heap => {
+                ANONYMOUS_BYTES.fetch_sub(self.len, Relaxed);
+                // SAFETY: it came from `malloc`, and its user has finished with it.
+                unsafe { libc::free(self.start.cast()) }
+            }
         }
     }
 }
 
 impl Mapping {
     fn new(len: usize, touched_bytes: usize) -> Option<Self> {
-        let fits = || ANONYMOUS_BYTES.load(Relaxed) + touched_bytes <= client::staging_bytes();
-        if !fits()
-            && let Ok(mut spares) = SPARES.try_lock()
+        if !make_room(touched_bytes)
+            && len >= MIN_FILE_BYTES
+            && let Some(in_file) = Self::beyond_share(len, touched_bytes == len)
         {
-            spares.fill_with(|| None);
+            return Some(in_file);
         }
-        let in_file = (!fits() && len >= MIN_FILE_BYTES)
-            .then(|| map_file(len, touched_bytes == len))
-            .flatten();
-        let anonymous_bytes = if in_file.is_some() { 0 } else { touched_bytes };
-        let address = in_file.or_else(|| map(len, -1))?.expose_provenance();
-        ANONYMOUS_BYTES.fetch_add(anonymous_bytes, Relaxed);
-        Some(Self { address, len, anonymous_bytes })
+        let address = map(len, -1)?.expose_provenance();
+        ANONYMOUS_BYTES.fetch_add(touched_bytes, Relaxed);
+        Some(Self { address, len, anonymous_bytes: touched_bytes })
+    }
+
+    /// That of a file. Without one the caller takes memory after all, which a large node may well have.
+    fn beyond_share(len: usize, is_dense: bool) -> Option<Self> {
+        static HAS_TOLD: AtomicBool = AtomicBool::new(false);
+        let start = map_file(len, is_dense);
+        if start.is_none() && is_dense && !HAS_TOLD.swap(true, Relaxed) {
+            warn(
+                "copies of views take more than their share of memory, which may get this program \
+                 killed; set TMPDIR to a disk with room, or pass smaller parts",
+            );
+        }
+        Some(Self { address: start?.expose_provenance(), len, anonymous_bytes: 0 })
     }
 
     fn spare(len: usize) -> Option<Self> {
@@ -154,19 +207,41 @@ impl Drop for Mapping {
     }
 }
 
-fn map_file(len: usize, is_dense: bool) -> Option<*mut u8> {
+/// Whether so many more bytes are within the process's share, once it has dropped its spares if need be.
+fn make_room(bytes: usize) -> bool {
+    let fits = || ANONYMOUS_BYTES.load(Relaxed) + bytes <= client::staging_bytes();
+    if !fits()
+        && let Ok(mut spares) = SPARES.try_lock()
+    {
+        spares.fill_with(|| None);
+    }
+    fits()
+}
+
+/// The zeros of a nameless file, in `TMPDIR` or else in `/var/tmp`.
+pub fn map_file(len: usize, is_dense: bool) -> Option<*mut u8> {
+    // SAFETY: this only looks a name up.
+    let chosen = unsafe { libc::getenv(c"TMPDIR".as_ptr()) }.cast_const();
+    let mut folders = [chosen, c"/var/tmp".as_ptr()].into_iter().filter(|it| !it.is_null());
+    folders.find_map(|folder| map_file_in(folder, len, is_dense))
+}
+
+/// A folder that is in memory is of no use.
+fn map_file_in(folder: *const c_char, len: usize, is_dense: bool) -> Option<*mut u8> {
     // SAFETY: the file is this function's own, and its mapping outlives its descriptor.
     uncancelled(|| unsafe {
-        let dir = Some(libc::getenv(c"TMPDIR".as_ptr()).cast_const()).filter(|it| !it.is_null());
-        let flags = libc::O_TMPFILE | libc::O_RDWR | libc::O_CLOEXEC;
-        let file = libc::open(dir.unwrap_or(c"/var/tmp".as_ptr()), flags, 0o600);
+        let file = libc::open(folder, libc::O_TMPFILE | libc::O_RDWR | libc::O_CLOEXEC, 0o600);
         if file < 0 {
             return None;
         }
-        let has_room = match is_dense {
-            true => libc::posix_fallocate(file, 0, len as libc::off_t) == 0,
-            false => libc::ftruncate(file, len as libc::off_t) == 0,
-        };
+        let mut system: libc::statfs = std::mem::zeroed();
+        let is_on_disk = libc::fstatfs(file, &mut system) == 0
+            && ![libc::TMPFS_MAGIC as u32, RAMFS_MAGIC].contains(&(system.f_type as u32));
+        let has_room = is_on_disk
+            && match is_dense {
+                true => libc::posix_fallocate(file, 0, len as libc::off_t) == 0,
+                false => libc::ftruncate(file, len as libc::off_t) == 0,
+            };
         let start = has_room.then(|| map(len, file)).flatten();
         libc::close(file);
         start

@@ -47,11 +47,16 @@ pub fn socket_option(file: c_int, name: c_int) -> Option<c_int> {
     (keeping_errno(ask) == 0).then_some(value)
 }
 
-/// Ends the program, when going on would give it wrong bytes.
-pub fn die(problem: &str) -> ! {
+/// Prints a line. Signal handlers may call this.
+pub fn warn(problem: &str) {
     for part in ["saltpan: ", problem, "\n"] {
         // SAFETY: the text is this long.
         unsafe { libc::syscall(libc::SYS_write, libc::STDERR_FILENO, part.as_ptr(), part.len()) };
     }
+}
+
+/// Ends the program, when going on would give it wrong bytes.
+pub fn die(problem: &str) -> ! {
+    warn(problem);
     std::process::abort()
 }

@@ -7,7 +7,7 @@ use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 use crate::next::interpose;
 use crate::staging::PIECE_BYTES;
 use crate::support::{keeping_errno, pthread_testcancel, socket_option, uncancelled};
-use crate::{bounce, client, next, spans, writeback};
+use crate::{bounce, client, layers, next, spans, writeback};
 
 type Buffer = *mut c_void;
 
@@ -15,19 +15,8 @@ type Buffer = *mut c_void;
 /// missing page is cut short as at the end of a file, and Fortran takes such a record for a whole one.
 pub fn wrap_reads() {
     if !client::is_preloaded() {
-        next::wrap_direct_calls(&[
-            c"read",
-            c"pread",
-            c"pread64",
-            c"readv",
-            c"preadv",
-            c"preadv64",
-            c"preadv2",
-            c"preadv64v2",
-            c"__read_chk",
-            c"__pread_chk",
-            c"__pread64_chk",
-        ]);
+        layers::wrap_reads();
+        next::wrap_direct_calls(&layers::READS.each_ref().map(|call| call.name));
     }
 }
 
@@ -70,7 +59,10 @@ pub unsafe fn readable<'a, T>(first: *const T, count: usize) -> &'a [T] {
 ///
 /// # Safety
 /// No other thread may change it.
-unsafe fn any_in_view<'a>(parts: *const iovec, count: impl TryInto<c_int>) -> Option<&'a [iovec]> {
+pub unsafe fn any_in_view<'a>(
+    parts: *const iovec,
+    count: impl TryInto<c_int>,
+) -> Option<&'a [iovec]> {
     let count = count.try_into().ok().filter(|count| (1..=libc::UIO_MAXIOV).contains(count))?;
     // SAFETY: the caller's promise.
     let parts = unsafe { readable(parts, count as usize) };
@@ -204,7 +196,7 @@ fn discards(socket: c_int, flags: c_int) -> bool {
 }
 
 /// A place in a file, `done` bytes on. For `preadv2`, -1 is the file's own position.
-fn after(at: off_t, done: usize) -> off_t {
+pub fn after(at: off_t, done: usize) -> off_t {
     if at < 0 { at } else { at + done as off_t }
 }
 

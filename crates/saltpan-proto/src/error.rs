@@ -102,6 +102,8 @@ pub enum Reason {
     StageLost,
     /// The pool no longer knows whether a range has been written since so old a version.
     Forgotten,
+    /// What a program had before its node's restart can never be given back.
+    NotKept,
 }
 
 /// What has happened to something that a change relied on.
@@ -144,6 +146,7 @@ impl Reason {
             Self::Conflict(Conflict::Shortened) => "shortened",
             Self::Conflict(Conflict::Unlocked) => "unlocked",
             Self::StageLost => "stage_lost",
+            Self::NotKept => "not_kept",
             Self::StageGone => "stage_gone",
             Self::InDoubt => "in_doubt",
             Self::IsGroup => "is_group",
@@ -213,7 +216,7 @@ impl Error {
             | Reason::TooManyBatches
             | Reason::Starting => Self::Unavailable(message),
             Reason::Quota | Reason::OldVersions => Self::NoSpace(message),
-            Reason::TeamBroken => Self::Unavailable(message),
+            Reason::TeamBroken | Reason::NotKept => Self::Unavailable(message),
             Reason::TooLarge | Reason::NotRepeatable => Self::BadValue(message),
         }
     }

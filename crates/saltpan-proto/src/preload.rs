@@ -56,8 +56,9 @@ pub struct Interface {
     pub start_spilling: extern "C" fn(spiller: &'static Spiller),
     /// Sets whether this thread's allocations must stay on the heap, and returns what that was.
     pub keep_on_heap: extern "C" fn(keep: bool) -> bool,
-    /// Whether MPI was asked to receive at some of these addresses, and has not been seen to finish.
-    pub is_receiving: extern "C" fn(start: usize, end: usize) -> bool,
+    /// Whether MPI was asked to receive at some of these addresses, and has not been seen to finish. They
+    /// are those of a view whose transaction is ending, so no copy will be stored there any more.
+    pub end_receives: extern "C" fn(start: usize, end: usize) -> bool,
     /// Has the handlers for SIGSEGV that the program sets from now on run behind the client's, which
     /// is about to be installed.
     pub keep_fault_handler: extern "C" fn(),

@@ -22,7 +22,7 @@ use crate::per_process::{self, ProcessOwned};
 use crate::remote::RemoteRange;
 use crate::session::Session;
 use crate::view_spec::{InitialBytes, ViewSpec};
-use crate::{Error, Hints, Opened, Result, copy, mapping};
+use crate::{Error, Hints, Opened, Result, copy, fork, interposer, mapping};
 
 /// Views up to this size are private copies.
 const TINY_BYTES: u64 = 256 << 10;
@@ -133,6 +133,12 @@ impl View {
         inherit::view_before(address).filter(|view| address < view.0.address + view.len())
     }
 
+    /// Whether an address at which a store has faulted lies in a view that takes no stores.
+    pub fn forbids_store_at(address: usize) -> bool {
+        fork::has_view(address, address.saturating_add(1))
+            && Self::at(address).is_none_or(|view| !view.is_writable())
+    }
+
     /// The first byte. It is aligned for the array's elements.
     pub fn as_ptr(&self) -> *mut u8 {
         mapping::pointer(self.0.address).cast()
@@ -234,6 +240,15 @@ impl View {
             unsafe { std::ptr::copy(from.add(at), to.add(at), part.in_buffer.len()) };
             Ok(())
         })
+    }
+
+    /// Says whether MPI is still receiving into it as its transaction ends, which must then not commit.
+    pub(crate) fn end_receives(&self) -> bool {
+        let was_any = interposer::end_receives(self.0.address..self.0.address + self.len());
+        if was_any && let Ok(Backing::Tiny(tiny)) = self.backing() {
+            tiny.leave_to_mpi();
+        }
+        was_any
     }
 
     /// The view's part of an end call: no more stores, and what was stored goes to the node.

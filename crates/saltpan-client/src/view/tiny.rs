@@ -1,6 +1,9 @@
 //! A view so small that it is simply a copy in the program's own memory. It takes no faults and no
 //! part of the allowance, and its writes travel in the same packet as the commit.
 
+use std::mem::ManuallyDrop;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use crate::blank::Blank;
 use crate::changes::Baseline;
 use crate::fork::{self, InChild};
@@ -10,7 +13,9 @@ use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::{Result, copy, system_error};
 
 pub(super) struct Tiny {
-    mapping: Mapping,
+    mapping: ManuallyDrop<Mapping>,
+    /// MPI may yet store a message here, so the mapping stays writable, and is never freed.
+    is_left_to_mpi: AtomicBool,
     range: RemoteRange,
     /// Only if it is writable.
     baseline: Option<Baseline>,
@@ -25,7 +30,8 @@ impl Tiny {
         if spec.opened.is_some() {
             fork::register_span(mapping.addresses(), InChild::ReadOnly);
         }
-        let mut tiny = Self { mapping, range: spec.range, baseline: None };
+        let (mapping, is_left_to_mpi) = (ManuallyDrop::new(mapping), AtomicBool::new(false));
+        let mut tiny = Self { mapping, is_left_to_mpi, range: spec.range, baseline: None };
         // SAFETY: the mapping is this long, and nobody else knows of it yet.
         let bytes = unsafe { std::slice::from_raw_parts_mut(tiny.start(), len) };
         let blank = Blank::of(spec.opened.as_ref());
@@ -48,9 +54,15 @@ impl Tiny {
         self.mapping.addresses().start
     }
 
+    /// Its transaction has failed with a receive under way.
+    pub(super) fn leave_to_mpi(&self) {
+        self.is_left_to_mpi.store(true, Ordering::SeqCst);
+    }
+
     /// Takes away the right to write, and queues what has changed.
     pub(super) fn freeze(&self) -> Result<()> {
-        let Some(baseline) = &self.baseline else { return Ok(()) };
+        let is_own = !self.is_left_to_mpi.load(Ordering::SeqCst);
+        let Some(baseline) = self.baseline.as_ref().filter(|_| is_own) else { return Ok(()) };
         self.protect()?;
         mapping::announce_unmapped(self.mapping.addresses());
         // SAFETY: the mapping is this long, and can no longer change.
@@ -73,6 +85,10 @@ impl Tiny {
 impl Drop for Tiny {
     fn drop(&mut self) {
         fork::release_span(self.address());
-        mapping::announce_unmapped(self.mapping.addresses());
+        if !*self.is_left_to_mpi.get_mut() {
+            mapping::announce_unmapped(self.mapping.addresses());
+            // SAFETY: this is its last use.
+            unsafe { ManuallyDrop::drop(&mut self.mapping) };
+        }
     }
 }

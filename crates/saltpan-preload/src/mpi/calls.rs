@@ -64,6 +64,7 @@ calls! {
     Sendrecv_replace => Transfer("*buf count datatype dest sendtag source recvtag comm status");
     Isendrecv_replace => Transfer("*buf count datatype dest sendtag source recvtag comm request");
     Psend_init Precv_init => Transfer("*buf partitions count datatype peer tag comm info request");
+    Pack => Pack;
     Buffer_attach => AttachBuffer { at: 0 };
     Comm_attach_buffer Session_attach_buffer => AttachBuffer { at: 1 };
     Buffer_detach => DetachBuffer { at: 0 };

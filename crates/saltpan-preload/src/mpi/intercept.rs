@@ -10,13 +10,14 @@ use super::abi::abi;
 use super::arguments::{Arguments, Part, hull};
 use super::binding::rebind;
 use super::lending::{Loan, lend};
-use super::library::{self, Words, is_complete};
+use super::library::{self, Datatype, Words, is_complete};
 use super::mirror::Mirror;
-use super::packer::has_few_good_handles;
+use super::packer::{has_few_good_handles, is_packed_short};
 use super::pending::{self, Key, Operation};
 use super::proxies;
 use super::signature::{Action, Buffer, Report, Requests, Signature};
 use super::status::{self, Statuses};
+use super::temporaries;
 use super::windows::{self, Exposed};
 use crate::next::Next;
 use crate::support::die;
@@ -49,6 +50,7 @@ impl Call {
                 let derive = || Signature::derive(self.next.name(), parameters);
                 self.transfer(arguments, self.signature.get_or_init(derive))
             }
+            Action::Pack => self.pack(&arguments),
             action => match action.requests().filter(|_| proxies::were_ever_made()) {
                 Some(place) => proxies::replacing(arguments, place, |it| self.manage(it)),
                 None => self.manage(arguments),
@@ -70,6 +72,25 @@ impl Call {
         }
         rebind();
         self.forward(arguments)
+    }
+
+    /// Makes a call of `MPI_Pack`, and adds what MPICH 4.0 leaves out.
+    fn pack(&self, arguments: &Arguments) -> c_int {
+        let ([from, _, datatype, to, ..], is_long) =
+            (arguments.0, self.next.name().ends_with("_c"));
+        let [count, room] = [1, 4].map(|at| arguments.number(at, is_long) as usize);
+        let position = || arguments.entry(5, 0, is_long) as usize;
+        let start = position();
+        self.then(arguments, || {
+            let at_risk = has_few_good_handles().then(|| Datatype::of(datatype)).flatten();
+            let Some(datatype) = at_risk.filter(is_packed_short) else { return };
+            let (len, done) = (count * datatype.size, position() - start);
+            // SAFETY: these bytes lie within the program's buffer.
+            let packed = || unsafe { std::slice::from_raw_parts_mut((to + start) as *mut u8, len) };
+            if done < len && start + len <= room && datatype.pack_rest(from, packed(), done) {
+                arguments.store(5, start + len, is_long);
+            }
+        })
     }
 
     fn transfer(&self, mut arguments: Arguments, signature: &Signature) -> c_int {
@@ -95,6 +116,11 @@ impl Call {
                 }
             } else if parts.is_empty() && spans::end_of(arguments.0[buffer.address]).is_some() {
                 arguments.0[buffer.address] = UNMAPPED + buffer.address * size_of::<u128>();
+            } else if signature.may_pack_from(buffer)
+                && parts.iter().any(|part| is_packed_short(&part.datatype))
+            {
+                // A mirror spares MPI that type, whatever memory the buffer is in.
+                in_views.push((buffer, parts));
             } else if outlives_call
                 && buffer.is_received
                 && parts.iter().any(|part| client::has_view(&part.bounds()))
@@ -128,7 +154,8 @@ impl Call {
         operation.each(|mirror| mirror.load(|_| true));
         let status = signature.status.filter(|_| signature.has_length);
         let status = status.map(|at| Statuses::ask_for(&mut arguments, at, 1));
-        let result = self.forward(&arguments);
+        let is_in_file = operation.any(Mirror::is_in_file);
+        let result = temporaries::during(is_in_file, || self.forward(&arguments));
         operation.store_message(status.filter(|_| result == 0).and_then(|it| it.message_bytes(0)));
         let is_not_started = outlives_call && result != 0 || signature.is_persistent;
         operation.store_message((operation.has_length && is_not_started).then_some(0));
@@ -213,7 +240,9 @@ impl Call {
                     });
                 }
             }),
-            Action::Transfer(_) | Action::Initialize | Action::Cancel => self.forward(&arguments),
+            Action::Transfer(_) | Action::Pack | Action::Initialize | Action::Cancel => {
+                self.forward(&arguments)
+            }
         }
     }
 

@@ -157,7 +157,7 @@ impl Datatype {
     /// Copies what MPICH 4.0 leaves out, if it is that. To pack a contiguous derived type whose
     /// elements are all alike, it rounds the length down to a multiple of the handle's second byte,
     /// and reports success. The rest of that run of bytes is what is missing.
-    fn pack_rest(&self, address: usize, packed: &mut [u8], done: usize) -> bool {
+    pub fn pack_rest(&self, address: usize, packed: &mut [u8], done: usize) -> bool {
         let count = packed.len() / self.size;
         let is_rounded = abi().has_int_handles
             && !self.has_gaps(count)

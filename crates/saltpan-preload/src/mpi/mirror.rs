@@ -6,7 +6,7 @@ use std::ops::Range;
 use saltpan_proto::PAGE_BYTES;
 
 use super::arguments::{Arguments, Part, hull};
-use super::packer::Packer;
+use super::packer::{Packer, is_packed_short};
 use super::packing::Packing;
 use super::places::{is_derived, places};
 use super::signature::{Buffer, Shape, Signature, User};
@@ -71,6 +71,30 @@ struct Entry {
     reached: usize,
     /// It has been loaded, and not yet stored.
     is_loaded: bool,
+    target: Target,
+}
+
+/// Whether the transaction of the view in which some items lie has ended since they were loaded.
+#[derive(Clone, Copy, PartialEq)]
+enum Target {
+    Open,
+    /// It has failed, and the message is dropped with its other writes.
+    Ended,
+    /// Some of the items lie elsewhere, where the program may count on them.
+    PartlyEnded,
+}
+
+impl Target {
+    /// Whether the items are to be stored. A receive that was cancelled has no message.
+    fn takes(self, has_message: bool) -> bool {
+        if self == Self::PartlyEnded && has_message {
+            die(
+                "a transaction ended while MPI was receiving into one of its views, and the receive \
+                 reaches beyond that view; complete the request before the transaction ends",
+            );
+        }
+        self == Self::Open
+    }
 }
 
 impl Mirror {
@@ -87,7 +111,11 @@ impl Mirror {
         let is_typed = matches!(buffer.shape, Shape::Typed { .. });
         let is_only_received =
             buffer.is_received && signature.has_length && !signature.is_replacing;
-        let layout = if !is_typed && parts.iter().all(|it| !it.datatype.has_gaps(it.count)) {
+        let can_keep_type = |it: &Part| {
+            !(it.datatype.has_gaps(it.count)
+                || signature.may_pack_from(buffer) && is_packed_short(&it.datatype))
+        };
+        let layout = if !is_typed && parts.iter().all(can_keep_type) {
             Layout::Dense
         } else if let Some(packing) = Packing::new(signature, buffer, &parts) {
             Layout::Packed(packing)
@@ -119,6 +147,7 @@ impl Mirror {
                 in_image: start..start + part.bytes(),
                 reached: 0,
                 is_loaded: false,
+                target: Target::Open,
             }
         };
         let is_due_later = buffer.is_received && outlives_call;
@@ -203,7 +232,7 @@ impl Mirror {
             if let Some(overrun) = &self.overrun {
                 self.image.bytes()[in_image.end..][..overrun.bytes()].fill(UNRECEIVED);
             }
-            entry.is_loaded = true;
+            (entry.is_loaded, entry.target) = (true, Target::Open);
         }
     }
 
@@ -213,17 +242,20 @@ impl Mirror {
             if !(std::mem::take(&mut entry.is_loaded) && self.is_received) {
                 continue;
             }
-            let Entry { part, packer, in_image, reached, .. } = entry;
+            let Entry { part, packer, in_image, reached, target, .. } = entry;
             let image = &mut self.image.bytes()[in_image.clone()];
             let has_come_beyond = matches!(self.layout, Layout::Dense)
                 && image[*reached..].iter().take(PAGE).any(|&byte| byte != UNRECEIVED);
-            if self.overrun.is_some() || has_come_beyond {
-                die("MPI gave no length for a receive that reaches past the end of a view or a \
-                     spilled array, as after an error; give it a count that ends within the array");
-            }
             let twin = self.twin.as_mut().map(|twin| &twin.bytes()[in_image.clone()]);
             if let Some(in_shadow) = self.layout.shadow_of(part) {
                 packer.pack(in_shadow, image);
+            }
+            if *target != Target::Open && !target.takes(twin != Some(image)) {
+                continue;
+            }
+            if self.overrun.is_some() || has_come_beyond {
+                die("MPI gave no length for a receive that reaches past the end of a view or a \
+                     spilled array, as after an error; give it a count that ends within the array");
             }
             if let Layout::Dense = self.layout {
                 merge(dense_bytes(part, 0..*reached), image, twin);
@@ -236,12 +268,11 @@ impl Mirror {
     /// Copies out all of a message of this length, and no more. The twin cannot tell where one ends
     /// that has the buffer's old values, which the program may have overwritten in the meantime.
     pub fn store_message(&mut self, mut bytes: usize) {
-        let [Entry { part, packer, in_image, is_loaded, .. }] = &mut self.entries[..] else {
-            return;
-        };
-        if !(*is_loaded && self.is_received) {
+        let [entry] = &mut self.entries[..] else { return };
+        if !(entry.is_loaded && self.is_received && entry.target.takes(bytes > 0)) {
             return;
         }
+        let Entry { part, packer, in_image, is_loaded, .. } = entry;
         let (image, beyond) = self.image.bytes()[in_image.start..].split_at_mut(in_image.len());
         if let Some(in_shadow) = self.layout.shadow_of(part) {
             packer.pack(in_shadow, image);
@@ -268,11 +299,27 @@ impl Mirror {
         }
     }
 
-    /// Whether it may have bytes that have yet to be stored at some of these addresses.
-    pub fn is_receiving(&self, addresses: &Range<usize>) -> bool {
-        let loaded = self.entries.iter().zip(&self.places).filter(|(entry, _)| entry.is_loaded);
-        let mut due = loaded.flat_map(|(_, places)| places);
-        due.any(|it| it.start < addresses.end && addresses.start < it.end)
+    /// Says whether it may have bytes that have yet to be stored in a view, which will now take none.
+    pub fn end_receives(&mut self, view: &Range<usize>) -> bool {
+        let mut was_any = false;
+        for (entry, places) in self.entries.iter_mut().zip(&self.places) {
+            let overlaps = places.iter().any(|it| it.start < view.end && view.start < it.end);
+            if overlaps && entry.is_loaded && entry.target != Target::Ended {
+                let bounds = entry.part.bounds();
+                let is_within = view.start <= bounds.start && bounds.end <= view.end;
+                entry.target = match is_within && self.overrun.is_none() {
+                    true => Target::Ended,
+                    false => Target::PartlyEnded,
+                };
+                was_any = true;
+            }
+        }
+        was_any
+    }
+
+    /// Whether it was too much for the process's share of memory.
+    pub fn is_in_file(&self) -> bool {
+        self.image.is_in_file()
     }
 
     /// Whether MPI may be using some of it.
@@ -338,7 +385,7 @@ impl Layout {
 }
 
 pub fn stage(len: usize, touched_bytes: usize) -> Staging {
-    Staging::new(len, touched_bytes).unwrap_or_else(|| {
+    Staging::one_of_many(len, touched_bytes).unwrap_or_else(|| {
         die(&format!(
             "there is no room for a copy of {len} bytes of a view that MPI was given; pass it in \
              smaller parts, or set TMPDIR to a disk with room"
@@ -348,7 +395,7 @@ pub fn stage(len: usize, touched_bytes: usize) -> Staging {
 
 /// Only the pages that have some of its `data_bytes` take memory, but all of it takes addresses.
 fn stage_shadow(len: usize, data_bytes: usize) -> Staging {
-    Staging::new(len, data_bytes.saturating_mul(PAGE / 4)).unwrap_or_else(|| {
+    Staging::one_of_many(len, data_bytes.saturating_mul(PAGE / 4)).unwrap_or_else(|| {
         die(&format!(
             "there is no room for a copy of a buffer in a view that must keep its gaps, and spans \
              {len} bytes; pass parts that lie far apart in separate calls"

@@ -24,9 +24,10 @@ mod prologue;
 mod proxies;
 mod signature;
 mod status;
+pub mod temporaries;
 mod typemap;
 mod windows;
 
 pub use self::binding::rebind;
-pub use self::pending::is_receiving;
+pub use self::pending::end_receives;
 pub use self::windows::has_remote_access;

@@ -6,7 +6,7 @@
 use std::sync::{Arc, OnceLock};
 
 use super::abi::abi;
-use super::elements::end_of_element;
+use super::elements::{common_element, end_of_element};
 use super::library::{Datatype, OwnType, mpi, no_datatype};
 use super::places::{envelope, is_derived, read_contents};
 use super::typemap::Typemap;
@@ -86,6 +86,17 @@ impl Packer {
 /// Whether a handle that is kept beyond the program's own use of it is known to do harm.
 pub fn has_few_good_handles() -> bool {
     mpich_version() == Some((4, 0))
+}
+
+/// Whether MPI may pack items of this type short. MPICH 4.0 rounds the length of a contiguous derived type
+/// down to a multiple of its handle's second byte, which only in a built-in handle is a size.
+pub fn is_packed_short(datatype: &Datatype) -> bool {
+    let supposed_size = (datatype.handle >> 8) & 0xFF;
+    abi().has_int_handles
+        && !datatype.size.is_multiple_of(supposed_size.max(1))
+        && has_few_good_handles()
+        && !datatype.has_gaps(1)
+        && common_element(datatype).is_some()
 }
 
 /// `None` for a library of another name.

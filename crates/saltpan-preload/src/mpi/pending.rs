@@ -121,18 +121,16 @@ pub fn is_empty() -> bool {
     lock(&PENDING).is_empty()
 }
 
-pub extern "C" fn is_receiving(start: usize, end: usize) -> bool {
-    let all = lock(&PENDING).clone();
-    all.iter().any(|(key, operations)| {
+pub extern "C" fn end_receives(start: usize, end: usize) -> bool {
+    let (all, view, mut was_any) = (lock(&PENDING).clone(), start..end, false);
+    for (key, operations) in all {
         let counts = |loan: &&Loan| loan.is_watched || !matches!(key, Key::Window { .. });
-        operations.iter().any(|it| {
-            it.any(|mirror| mirror.is_receiving(&(start..end)))
-                || lock(&it.loans)
-                    .iter()
-                    .filter(counts)
-                    .any(|loan| loan.is_receiving(&(start..end)))
-        })
-    })
+        for it in operations {
+            it.each(|mirror| was_any |= mirror.end_receives(&view));
+            was_any |= lock(&it.loans).iter().filter(counts).any(|loan| loan.is_receiving(&view));
+        }
+    }
+    was_any
 }
 
 pub fn insert(key: Key, operation: Arc<Operation>) {

@@ -7,6 +7,7 @@
 pub enum Action {
     /// It moves the contents of buffers, and has these parameters.
     Transfer(&'static str),
+    Pack,
     Initialize,
     Finalize,
     Start(Requests),
@@ -202,6 +203,12 @@ impl Signature {
             window: call.find(&["win"]).zip(call.find(&["target_rank"])).map(Into::into),
             split_file: call.find(&["fh"]).filter(|_| call.is("_begin")),
         }
+    }
+
+    /// Whether MPI may pack a buffer's items to send them, and a packed copy would do as well.
+    pub fn may_pack_from(&self, buffer: &Buffer) -> bool {
+        let is_only_received = buffer.is_received && self.may_fall_short && !self.is_replacing;
+        self.may_pack && self.window.is_none() && !is_only_received
     }
 }
 
