@@ -10,7 +10,6 @@ from standins import MIB, noise, wait_until
 READER, HOLDER = 3, 4
 
 
-@pytest.mark.open_bug("CHK3", shows="often")
 @pytest.mark.parametrize("first", [READER, HOLDER], ids=["reader_first", "control"])
 def test_an_idle_view_survives_two_crashes(start_pool, monkeypatch, unprivileged, first):
     monkeypatch.delenv("SALTPAN_RESTART_WAIT")
@@ -34,3 +33,23 @@ def test_an_idle_view_survives_two_crashes(start_pool, monkeypatch, unprivileged
 
     program.tell()
     assert int(program.finish()) == values.sum()
+
+
+@pytest.mark.waits
+def test_a_range_with_no_view_is_pinned_again_once_its_holder_is_back(start_pool, monkeypatch):
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+    stand_ins = start_pool(5)
+    stand_ins.connect(HOLDER).create("a", 32 * MIB, "u1", scratch=True)[:] = noise(0, 32 * MIB)
+    code = """
+        with pool.open("a").read().copying() as transaction:
+            input(f"{os.getpid()}\\n")
+    """
+    holder = f"process {stand_ins.start(READER, code).hear()} on node {READER}"
+    stand_ins.kill(READER, HOLDER)
+    wait_until(lambda: stand_ins.status()["lost_bytes"], "the holder to be missed")
+    stand_ins.up("--node", READER)
+    time.sleep(3)
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    stand_ins.connect(0).open("a")[:] = 7
+    wait_until(lambda: holder in str(stand_ins.status()), "the pin to be reported")

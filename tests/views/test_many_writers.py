@@ -20,7 +20,6 @@ WRITE = """
 """
 
 
-@pytest.mark.open_bug("USR12", shows="often")
 @pytest.mark.parametrize("case", ["a view each", "control"])
 def test_programs_of_fifty_writing_threads_are_not_killed(start_pool, case: str) -> None:
     stand_ins = start_pool(5)

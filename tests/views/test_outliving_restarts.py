@@ -10,7 +10,6 @@ import pytest
 pytestmark = pytest.mark.usefixtures("usual_restart_wait")
 
 
-@pytest.mark.open_bug("VW1", shows="often")
 @pytest.mark.parametrize("restarts", [2, 0], ids=["restarted", "control"])
 def test_a_child_can_read_a_spill_that_was_written_during_a_restart(
     start_pool, restarts: int
@@ -40,7 +39,6 @@ def test_a_child_can_read_a_spill_that_was_written_during_a_restart(
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("VW2", shows="often")
 @pytest.mark.parametrize("stop_s", [63, 20], ids=["over a minute", "control"])
 def test_an_idle_program_has_its_spill_as_soon_as_its_node_is_back(start_pool, stop_s: int) -> None:
     stand_ins = start_pool(5)
@@ -64,7 +62,6 @@ def test_an_idle_program_has_its_spill_as_soon_as_its_node_is_back(start_pool, s
         assert program.finish() == "True"
 
 
-@pytest.mark.open_bug("VW3", shows="often")
 @pytest.mark.parametrize("case", ["restarted", "control"])
 def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
     stand_ins = start_pool(5)
@@ -91,7 +88,6 @@ def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("VW4", shows="often")
 @pytest.mark.parametrize("case", ["alone", "control"])
 def test_a_child_that_is_suspended_over_a_restart_keeps_its_spill(start_pool, case: str) -> None:
     stand_ins = start_pool(5)

@@ -42,7 +42,7 @@ pub(crate) struct Peer {
 
 /// Something that the node keeps for a program, and that its next process must be asked for.
 pub(crate) trait Renewable: Send + Sync {
-    /// Makes one attempt at that. False if the node is not back yet.
+    /// Makes one attempt at that. False if the node is away, or has refused for a reason that may pass.
     fn try_renew(&self) -> bool;
 }
 
@@ -194,6 +194,12 @@ impl Link {
         self.absence().is_some_and(|it| !it.wait_left().is_zero())
     }
 
+    /// Whether the node has gone, and a process now listens in its place. Unlike a timer, or the last
+    /// attempt of a thread that reconnects, this is never out of date.
+    pub(crate) fn has_successor(&self) -> bool {
+        self.is_broken() && wire::has_listener(&self.peer.socket)
+    }
+
     /// When the node went, if it has.
     pub(crate) fn absence(&self) -> Option<restart_wait::Absence> {
         let wait = self.peer.restart_wait;
@@ -219,14 +225,19 @@ impl Link {
     fn start_renewing(&self) {
         let mut left = std::mem::take(&mut *lock(&self.renewables));
         left.retain(|it| it.strong_count() > 0);
+        left.reverse();
         if left.is_empty() {
             return;
         }
+        let socket = Arc::clone(&self.peer.socket);
         let renew = move || {
-            let started = Instant::now();
+            let (started, mut refusals) = (Instant::now(), 0);
             while !left.is_empty() {
-                std::thread::sleep(restart_wait::pause_after(started.elapsed()));
-                while left.pop_if(|it| it.upgrade().is_none_or(|it| it.try_renew())).is_some() {}
+                let pause = restart_wait::pause_after(started.elapsed());
+                std::thread::sleep(pause.max(restart_wait::pause_after_refusals(refusals)));
+                let is_back = wire::has_listener(&socket);
+                refusals = if is_back { refusals + 1 } else { 0 };
+                left.retain(|it| it.upgrade().is_some_and(|it| !(is_back && it.try_renew())));
             }
         };
         background::with_program_descriptors(|| {

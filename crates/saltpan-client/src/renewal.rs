@@ -13,7 +13,7 @@ use crate::link::Renewable;
 use crate::remote::{MOST_CLAIMS, Remote, RemoteRange};
 use crate::restart_wait::TRY_EVERY;
 use crate::session::Session;
-use crate::{Hints, Result, TxnId, wire};
+use crate::{Error, Hints, Result, TxnId, wire};
 
 /// A read range, as the transaction began it.
 pub(crate) struct Begun<'a> {
@@ -54,8 +54,8 @@ impl Renewals {
     ) -> Result<T> {
         let wait_limit = WaitLimit::interruptible(None);
         self.connection.repeating(wait_limit, |session| {
-            let (remote, session) =
-                self.ranges(session, std::slice::from_ref(range), wait_limit)?.remove(0)?;
+            let claimed = self.ranges(session, std::slice::from_ref(range), wait_limit)?.remove(0);
+            let (remote, session) = claimed.map_err(Error::without_reason)?;
             read(&remote, &session)
         })
     }

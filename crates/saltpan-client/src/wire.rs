@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::Path;
 use std::time::Duration;
 
@@ -186,16 +186,29 @@ fn connect(path: &Path) -> io::Result<PrivateFd> {
         net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)
     })?;
     sockopt::set_socket_timeout(socket.get()?, sockopt::Timeout::Send, Some(GREETING_LIMIT))?;
-    // A socket's address holds 108 bytes, so a longer path is reached through a descriptor.
+    connect_socket(socket.get()?, path)?;
+    Ok(socket)
+}
+
+/// Whether a process listens at a socket just now. It never waits.
+pub(crate) fn has_listener(path: &Path) -> bool {
+    let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
+    let connected = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)
+        .and_then(|socket| connect_socket(socket.as_fd(), path));
+    matches!(connected, Ok(()) | Err(Errno::AGAIN))
+}
+
+fn connect_socket(socket: BorrowedFd<'_>, path: &Path) -> rustix::io::Result<()> {
+    // A socket's address holds 108 bytes, so a longer path is reached through a descriptor. A library
+    // thread has a table of descriptors of its own.
     let (address, _keep_open) = match SocketAddrUnix::new(path) {
         Ok(address) => (address, None),
         Err(_) => {
             let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-            (SocketAddrUnix::new(format!("/proc/self/fd/{}", file.as_raw_fd()))?, Some(file))
+            (SocketAddrUnix::new(format!("/proc/thread-self/fd/{}", file.as_raw_fd()))?, Some(file))
         }
     };
-    rustix::io::retry_on_intr(|| net::connect(socket.get()?, &address))?;
-    Ok(socket)
+    rustix::io::retry_on_intr(|| net::connect(socket, &address))
 }
 
 /// Takes a reply apart, or fails if it is of another kind.

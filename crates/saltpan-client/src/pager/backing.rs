@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use rangemap::RangeSet;
 use saltpan_paging::{Diagnosis, Runs, ViewId, ViewInfo, ViewKind};
@@ -23,7 +24,7 @@ use crate::memory::{Memory, Slot};
 use crate::remote::{Remote, RemoteRange};
 use crate::trap::Span;
 use crate::view_spec::{InitialBytes, ViewSpec};
-use crate::{Error, Hints, Opened, Result, background, lock, mapping, system_error};
+use crate::{Error, Hints, Opened, Result, background, lock, mapping, restart_wait, system_error};
 
 /// The offsets that a view's span covers: whole pages.
 pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
@@ -86,7 +87,9 @@ pub(super) struct Backing {
     origin: Arc<Mutex<Origin>>,
     reads: Option<ReadRange>,
     /// How often the node's present process has refused to give the range back.
-    pub(super) failed_claims: u32,
+    failed_claims: u32,
+    /// When it is to be asked again.
+    pub(super) next_claim_at: Option<Instant>,
     pub(super) view: ViewId,
     opened: Option<Opened>,
     pub(super) hints: Hints,
@@ -128,6 +131,7 @@ impl Backing {
             origin,
             reads,
             failed_claims: 0,
+            next_claim_at: None,
             view,
             blank: Blank::of(opened.as_ref()),
             opened,
@@ -308,21 +312,26 @@ impl Backing {
         self.link().is_awaited() && !self.is_lost()
     }
 
-    /// Why the node's next process would not give the range back, if so.
-    pub(super) fn loss(&self) -> Option<Error> {
-        lock(&self.origin).loss.clone()
+    /// Why the node's next process would not give the range back, when it was last asked.
+    pub(super) fn refusal(&self) -> Option<Error> {
+        lock(&self.origin).refusal.clone().map(Error::without_reason)
     }
 
+    /// Whether it never will.
     pub(super) fn is_lost(&self) -> bool {
-        lock(&self.origin).loss.is_some()
+        lock(&self.origin).refusal.as_ref().is_some_and(restart_wait::is_final)
     }
 
-    pub(super) fn lose(&self, error: Error) {
-        lock(&self.origin).loss = Some(error);
+    /// Whether the node is back, and the range has yet to be claimed from it.
+    pub(super) fn is_returning(&self) -> bool {
+        !self.is_lost() && self.link().has_successor()
     }
 
-    pub(super) fn can_be_read_again(&self) -> bool {
-        self.reads.is_some()
+    pub(super) fn handle_refusal(&mut self, error: Error) {
+        lock(&self.origin).refusal = Some(error);
+        self.failed_claims += 1;
+        let pause = restart_wait::pause_after_refusals(self.failed_claims);
+        self.next_claim_at = (!self.is_lost()).then(|| Instant::now() + pause);
     }
 
     /// Whether it is known which stores the last process has answered, and the next may have the range.
@@ -339,7 +348,7 @@ impl Backing {
     /// Goes on with the `range` that was claimed, and sends the parked stores in their order.
     pub(super) fn reattach(&mut self, range: RemoteRange) {
         *lock(&self.origin) = Origin::of(&range);
-        (self.range, self.failed_claims) = (range, 0);
+        (self.range, self.failed_claims, self.next_claim_at) = (range, 0, None);
         for (number, store) in std::mem::take(&mut self.storing) {
             let packed = store.runs.iter().map(|run| self.packed(run)).collect();
             self.send(number, Store { call: None, ..store }, packed);

@@ -15,19 +15,19 @@ pub(crate) struct Origin {
     pub(crate) position: u32,
     txn: Weak<Remote>,
     link: Arc<Link>,
-    /// Why the node's next process would not give the range back.
-    pub(super) loss: Option<Error>,
+    /// Why the node's next process would not give the range back, when it was last asked.
+    pub(super) refusal: Option<Error>,
 }
 
 impl Origin {
     pub(super) fn of(range: &RemoteRange) -> Self {
         let (txn, link) = (Arc::downgrade(&range.txn), Arc::clone(&range.txn.link));
-        Self { id: range.id, position: range.position, txn, link, loss: None }
+        Self { id: range.id, position: range.position, txn, link, refusal: None }
     }
 
     /// Fails unless a node that is there has the range.
     pub(crate) fn check(&self) -> Result<()> {
-        self.loss.clone().map_or_else(|| self.link.check(), Err)
+        self.refusal.clone().map(Error::without_reason).map_or_else(|| self.link.check(), Err)
     }
 
     /// Whether its node is there, and has taken all its stores.
@@ -37,7 +37,7 @@ impl Origin {
 
     /// Whether its node has gone, and may yet return with it.
     pub(crate) fn is_awaited(&self) -> bool {
-        self.loss.is_none() && self.link.is_awaited()
+        self.refusal.is_none() && (self.link.is_awaited() || self.link.has_successor())
     }
 
     /// Whether its node goes before it answers a call that a stopping node leaves unanswered.

@@ -2,28 +2,28 @@
 //!
 //! The pager makes a connection of its own, since its thread cannot be given descriptors. Each view
 //! claims its range there, and sends again the stores that were not answered. Until then its loads
-//! are tried again, and its stores wait.
+//! are tried again, and its stores wait. A claim is repeated until it is granted, or refused for good.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use saltpan_paging::ViewId;
 use saltpan_proto::local::{Handle, Reply};
 
 use super::event::Event;
 use super::paged_view::PagedView;
+use super::waiter::Waiter;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::{Link, OwnedLink};
 use crate::remote::{MOST_CLAIMS, Remote};
-use crate::{Error, NodeId, PoolId, Result, background, descriptor, restart_wait, wire};
+use crate::{NodeId, PoolId, Result, background, descriptor, restart_wait, wire};
 
 /// A view's handle is this and its number, so that views on different connections never share one.
 const FIRST_HANDLE: Handle = 1 << 62;
-/// How often a read range is claimed from a pool that is unavailable. Each attempt takes seconds.
-const MOST_ATTEMPTS: u32 = 3;
 
 type Views = BTreeMap<ViewId, PagedView>;
 
@@ -35,13 +35,16 @@ pub(super) struct Reattachment {
     next: Option<OwnedLink>,
     /// The claims under way.
     claims: BTreeMap<ViewId, Arc<Remote>>,
+    /// When the first of those that were refused is to be made again.
+    next_claim_at: Option<Instant>,
     /// Earlier connections, whose workspaces may still have slots in use.
     retired: Vec<Arc<Link>>,
 }
 
 impl Reattachment {
     pub(super) fn new(events: Sender<Event>) -> Self {
-        Self { events, connecting: None, next: None, claims: BTreeMap::new(), retired: Vec::new() }
+        let (connecting, next, claims, next_claim_at, retired) = Default::default();
+        Self { events, connecting, next, claims, next_claim_at, retired }
     }
 
     pub(super) fn handle_connected(&mut self, link: OwnedLink) {
@@ -66,23 +69,36 @@ impl Reattachment {
     }
 
     /// Claims the ranges of the views whose node has gone, through the present `link`. Gives up the stores
-    /// of those whose node is overdue, if they are in anyone's way.
-    pub(super) fn poll_views(&mut self, link: &Arc<Link>, views: &mut Views, has_waiters: bool) {
+    /// of those whose node is overdue, if they are in the way of `waiters`.
+    pub(super) fn poll_views(&mut self, link: &Arc<Link>, views: &mut Views, waiters: &[Waiter]) {
+        self.next_claim_at = None;
         if self.retired.is_empty() && !link.is_broken() {
             return;
         }
+        let is_overdue = LazyCell::new(|| {
+            waiters.iter().any(Waiter::has_waited_long)
+                || !waiters.is_empty() && link.is_broken() && !link.has_successor()
+        });
+        let mut unclaimed = Vec::new();
         for (&id, view) in views.iter_mut().filter(|(_, view)| view.backing.link().is_broken()) {
-            if !view.backing.is_awaited() && (has_waiters || view.backing.is_lost()) {
+            if !view.backing.is_awaited() && (view.backing.is_lost() || *is_overdue) {
                 view.backing.give_up_stores();
             }
-            let has_turn = self.claims.len() < MOST_CLAIMS && !self.claims.contains_key(&id);
-            if has_turn && !link.is_broken() && view.backing.may_claim() {
-                let (txn, events) =
-                    (Remote::with_handle(link, FIRST_HANDLE + id), self.events.clone());
-                let answered = move |reply| drop(events.send(Event::Claimed { view: id, reply }));
-                link.queue(view.backing.claim(&txn), answered);
-                self.claims.insert(id, txn);
+            if !self.claims.contains_key(&id) && !link.is_broken() && view.backing.may_claim() {
+                unclaimed.push((view.backing.next_claim_at, id));
             }
+        }
+        // Those that were refused go last, so that they keep no other from its turn.
+        unclaimed.sort_unstable();
+        for (due, id) in unclaimed.into_iter().take(MOST_CLAIMS - self.claims.len()) {
+            if due > Some(Instant::now()) {
+                self.next_claim_at = due;
+                break;
+            }
+            let (txn, events) = (Remote::with_handle(link, FIRST_HANDLE + id), self.events.clone());
+            let answered = move |reply| drop(events.send(Event::Claimed { view: id, reply }));
+            link.queue(views[&id].backing.claim(&txn), answered);
+            self.claims.insert(id, txn);
         }
         let is_unused =
             |it: &mut Arc<Link>| Arc::strong_count(it) == 1 && Arc::strong_count(&it.memory) == 1;
@@ -91,20 +107,18 @@ impl Reattachment {
         }
     }
 
+    /// How soon a claim is due that no event will announce.
+    pub(super) fn poll_timeout(&self) -> Option<Duration> {
+        self.next_claim_at.map(|at| at.saturating_duration_since(Instant::now()))
+    }
+
     pub(super) fn handle_claimed(&mut self, id: ViewId, reply: Result<Reply>, views: &mut Views) {
         let Some((txn, view)) = self.claims.remove(&id).zip(views.get_mut(&id)) else { return };
         let (backing, link) = (&mut view.backing, Arc::clone(&txn.link));
         match reply.and_then(|reply| backing.range.claimed(txn, reply)) {
             Ok(range) => backing.reattach(range),
             Err(error) if link.is_silence(&error) => {}
-            Err(error) => {
-                backing.failed_claims += 1;
-                let may_pass =
-                    matches!(error, Error::Unavailable(_)) && backing.can_be_read_again();
-                if !may_pass || backing.failed_claims >= MOST_ATTEMPTS {
-                    backing.lose(error);
-                }
-            }
+            Err(error) => backing.handle_refusal(error),
         }
     }
 }

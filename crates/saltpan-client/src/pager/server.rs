@@ -43,6 +43,15 @@ const SHOWN_AT_ONCE: usize = 4;
 /// More threads than this are quicker to fill their own page tables than the pager is.
 const FEW_THREADS: usize = 2;
 
+/// A pin that has not been taken up yet.
+struct PinRequest {
+    view: ViewId,
+    pin: u64,
+    blocks: Range<u64>,
+    user: PinUser,
+    done: SyncSender<Result<()>>,
+}
+
 pub(super) struct Server {
     link: Arc<Link>,
     stalls: Arc<Stalls>,
@@ -58,6 +67,8 @@ pub(super) struct Server {
     backed_up: BTreeSet<ViewId>,
     /// In order of arrival.
     waiters: Vec<Waiter>,
+    /// Likewise.
+    pin_queue: VecDeque<PinRequest>,
     threads: Threads,
     load_control: LoadControl,
     reattachment: Reattachment,
@@ -83,6 +94,7 @@ impl Server {
             loads,
             backed_up,
             waiters,
+            pin_queue: VecDeque::new(),
             threads,
             load_control,
             has_warned: false,
@@ -102,7 +114,7 @@ impl Server {
                 }
                 self.handle(event);
             }
-            pause = self.step();
+            pause = self.step().into_iter().chain(self.reattachment.poll_timeout()).min();
         }
     }
 
@@ -144,10 +156,16 @@ impl Server {
                 }
             }
             Event::Pin { view, pin, blocks, user, done } => {
-                self.handle_pin(view, pin, blocks, user, done)
+                let request = PinRequest { view, pin, blocks, user, done };
+                match user {
+                    PinUser::Thread => self.pin_queue.push_back(request),
+                    PinUser::Kernel => self.handle_pin(request),
+                }
+                self.admit_pins();
             }
             Event::Unpin { view, pin } => {
                 self.view(view).pins.remove(&pin);
+                self.pin_queue.retain(|it| (it.view, it.pin) != (view, pin));
                 self.waiters.retain(|it| {
                     it.view != view || !matches!(it.who, Who::Pin(own, _) if own == pin)
                 });
@@ -189,7 +207,8 @@ impl Server {
         let Some(view) = self.views.get_mut(&id) else { return };
         let (txn, failure) = (view.backing.range.txn.handle, reply.as_ref().err().cloned());
         view.backing.handle_stored(number, reply);
-        if let Some(error) = failure {
+        // A store that got no answer has not failed. It waits for the node's next process.
+        if let Some(error) = failure.filter(|error| !view.backing.link().is_silence(error)) {
             self.fail_writers(txn, &error);
         }
     }
@@ -203,6 +222,7 @@ impl Server {
 
     fn handle_close(&mut self, id: ViewId) {
         self.policy.handle_close(id);
+        self.pin_queue.retain(|it| it.view != id);
         if let Some(view) = self.views.remove(&id) {
             self.allowance.before_freeing(&self.views, 0);
             for (batch, bytes) in &mut self.loads {
@@ -259,14 +279,18 @@ impl Server {
         self.waiters.push(Waiter::new(id, offset..offset + 1, Who::Thread(fault)));
     }
 
-    fn handle_pin(
-        &mut self,
-        id: ViewId,
-        pin: u64,
-        blocks: Range<u64>,
-        user: PinUser,
-        done: SyncSender<Result<()>>,
-    ) {
+    /// The node grants what is pinned even beyond its room. The library's own pins last a moment, so
+    /// threads take turns at those.
+    fn admit_pins(&mut self) {
+        while !self.pin_queue.is_empty()
+            && self.allowance.has_room_for_thread_pin(&self.views)
+            && let Some(request) = self.pin_queue.pop_front()
+        {
+            self.handle_pin(request);
+        }
+    }
+
+    fn handle_pin(&mut self, PinRequest { view: id, pin, blocks, user, done }: PinRequest) {
         let view = self.view(id);
         let bytes = view.backing.block(blocks.start).start..view.backing.block(blocks.end - 1).end;
         view.pins.insert(pin, (bytes.clone(), user));
@@ -390,8 +414,9 @@ impl Server {
             let waiters = self.waiters.iter_mut().filter(|waiter| waiter.view == id);
             return waiters.for_each(|waiter| waiter.await_node(Instant::now()));
         }
-        let may_pass = matches!(error, Error::Unavailable(_)) && !view.backing.link().is_broken();
-        let error = view.backing.loss().unwrap_or(error);
+        let may_pass = matches!(error, Error::Unavailable(_))
+            && (!view.backing.link().is_broken() || view.backing.is_returning());
+        let error = view.backing.refusal().unwrap_or(error);
         let is_hopeless = |waiter: &mut Waiter| {
             let pages = view.backing.grains_of(&waiter.bytes);
             let is_its_own = waiter.view == id
@@ -443,13 +468,14 @@ impl Server {
     /// Does what can be done now, the most urgent first. Says how soon there may be more that no event
     /// will announce.
     fn step(&mut self) -> Option<Duration> {
+        self.admit_pins();
         if self.link.check().is_err() {
             self.release_cache();
             if let Some(link) = self.reattachment.poll_link(&self.link, &self.views) {
                 (self.allowance, self.link) = (Allowance::new(Arc::clone(&link)), link);
             }
         }
-        self.reattachment.poll_views(&self.link, &mut self.views, !self.waiters.is_empty());
+        self.reattachment.poll_views(&self.link, &mut self.views, &self.waiters);
         self.break_overdue_holds();
         let spills = self.views.values().filter_map(|view| view.backing.span.spill());
         let has_unsettled_drops = spills.filter(|pages| pages.settle()).count() > 0;

@@ -73,6 +73,11 @@ impl Waiter {
         }
     }
 
+    /// Whether it has waited as long as it would for a pool that is unavailable.
+    pub(super) fn has_waited_long(&self) -> bool {
+        self.since.elapsed() >= RETRY_FOR
+    }
+
     pub(super) fn has_last_chance(&self) -> bool {
         self.last_chance.is_some()
     }

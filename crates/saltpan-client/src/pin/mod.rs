@@ -13,6 +13,7 @@ use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Renewable;
 use crate::per_process::ProcessOwned;
 use crate::remote::Remote;
+use crate::restart_wait::is_final;
 use crate::session::Session;
 use crate::transaction::RENEW_WITHIN;
 use crate::wire::unpack;
@@ -112,8 +113,9 @@ impl Held {
 
 impl Renewable for Held {
     fn try_renew(&self) -> bool {
+        let Ok(session) = self.pool.session() else { return false };
         let wait_limit = WaitLimit::until(running_time() + RENEW_WITHIN);
-        self.pool.session().and_then(|session| self.renew(&session, wait_limit)).is_ok()
+        self.renew(&session, wait_limit).err().is_none_or(|refusal| is_final(&refusal))
     }
 }
 

@@ -191,6 +191,8 @@ struct Connection {
 
 impl Connection {
     fn serve(socket: UnixStream, state: &Mutex<State>) {
+        // A program that only looks whether a node listens hangs up without a greeting.
+        let Some(_hello) = receive(&socket) else { return };
         let arena = || {
             let file = File::from(rustix::fs::memfd_create("arena", MemfdFlags::CLOEXEC).unwrap());
             file.set_len(ARENA_BYTES).map(|()| file).unwrap()
@@ -212,7 +214,6 @@ impl Connection {
     }
 
     fn welcome(&self, socket: &UnixStream, state: &mut State) {
-        receive(socket).unwrap();
         state.connections += 1;
         state.sockets.push(socket.try_clone().unwrap());
         let (pool, node, memory_bytes) = (PoolId(1), NodeId(0), 256 << 20);

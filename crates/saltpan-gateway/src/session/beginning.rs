@@ -8,9 +8,10 @@ use futures::{FutureExt, future};
 use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Claim, Handle, Hints, ReadRange, Reply};
-use saltpan_proto::{Declared, Error, Intent, Result, TxnId, Version, check_ranges};
+use saltpan_proto::{Declared, Intent, Reason, Result, TxnId, Version, check_ranges};
 
 use super::range::{OpenRange, RangeUse};
+use super::restart::UNKNOWN_PID;
 use super::state::Session;
 use super::transaction::{FORGOTTEN, PendingTxn};
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
@@ -48,7 +49,7 @@ pub(super) fn begin(
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
         let _admitted = session.gateway.restart.admit_begun().await;
-        open(&session, reservation, txn, &uses)
+        open(&session, session.pid, reservation, txn, &uses)
     };
     // The pool's own work is not waiting for locks, so a timeout of 0 takes free ones.
     let in_all_ms = lock_wait_ms.map(|lock_wait_ms| lock_wait_ms.max(MIN_TIMEOUT_MS));
@@ -71,7 +72,7 @@ pub(super) fn begin_batch(
             Some(id) => session.gateway.engine.adopt_batch(id, &session.user, owner).await?,
             None => session.gateway.engine.begin_batch(&session.user, owner).await?,
         };
-        open(&session, reservation, batch, &[])
+        open(&session, session.pid, reservation, batch, &[])
     };
     Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
 }
@@ -80,7 +81,7 @@ pub(super) fn begin_spill(session: &Session, handle: Handle, bytes: u64) -> Resu
     let reservation = session.transactions.reserve(handle, 1)?;
     let txn = session.gateway.engine.spill(&session.user, bytes)?;
     let temporary = RangeUse { hints: Hints::default(), writable: true, placed: false };
-    Ok(future::ready(open(session, reservation, txn, &[temporary])).boxed())
+    Ok(future::ready(open(session, session.pid, reservation, txn, &[temporary])).boxed())
 }
 
 pub(super) fn inherit(session: &Session, handle: Handle, from: TxnId, range: u32) -> Result<Work> {
@@ -89,32 +90,42 @@ pub(super) fn inherit(session: &Session, handle: Handle, from: TxnId, range: u32
     let txn = parent.engine.fork(range as usize)?;
     let writable = parent.ranges[range as usize].writable;
     let snapshot = RangeUse { hints: Hints::default(), writable, placed: !writable };
-    Ok(future::ready(open(session, reservation, txn, &[snapshot])).boxed())
+    // The parent has made this connection, for a child that does not exist yet.
+    Ok(future::ready(open(session, UNKNOWN_PID, reservation, txn, &[snapshot])).boxed())
 }
 
 pub(super) fn reclaim(session: Arc<Session>, handle: Handle, claim: Claim) -> Result<Work> {
-    let reservation = session.transactions.reserve(handle, 1)?;
+    session.gateway.restart.note_return(session.user.uid, session.pid);
+    let mut reservation = session.transactions.reserve_claim(handle)?;
     let (forgotten, hints) = (reservation.forgotten.clone(), claim.hints);
     let work = async move {
-        let txn = find_claimed(&session, claim).await?;
+        let kept = take_handed_over(&session, &claim).await?;
+        reservation.is_handed_over = kept.is_some();
+        let txn = match kept {
+            Some(txn) => txn,
+            None => read_again(&session, claim).await?,
+        };
         let writable = txn.is_writable(0);
-        open(&session, reservation, txn, &[RangeUse { hints, writable, placed: !writable }])
+        let uses = [RangeUse { hints, writable, placed: !writable }];
+        open(&session, session.pid, reservation, txn, &uses)
     };
     Ok(until_cancelled(work.boxed(), forgotten, FORGOTTEN))
 }
 
-/// The range as the last process handed it over, or else begun again.
-async fn find_claimed(session: &Session, claim: Claim) -> Result<Transaction> {
+/// The range as the last process handed it over, if it did.
+async fn take_handed_over(session: &Session, claim: &Claim) -> Result<Option<Transaction>> {
     let (restart, uid) = (&session.gateway.restart, session.user.uid);
-    if !restart.is_self_contained(uid, &claim) {
-        session.gateway.engine.check_same_history(claim.from).await?;
+    if claim.reads.is_some() || !restart.is_self_contained(uid, claim) {
+        let checked = session.gateway.engine.check_same_history(claim.from).await;
+        checked.map_err(|error| Reason::NotKept.error(error.to_string()))?;
     }
-    if let Some(txn) = restart.take(uid, &claim) {
-        return Ok(txn);
-    }
+    Ok(restart.take(uid, claim))
+}
+
+async fn read_again(session: &Session, claim: Claim) -> Result<Transaction> {
     let ReadRange { array, index, version } = claim.reads.ok_or_else(|| {
         let node = session.gateway.engine.node();
-        Error::Unavailable(format!(
+        Reason::NotKept.error(format!(
             "this program's node, {node}, is gone, and its next process does not have them"
         ))
     })?;
@@ -129,9 +140,10 @@ async fn find_claimed(session: &Session, claim: Claim) -> Result<Transaction> {
     session.gateway.engine.read_again(claim.from, request).await
 }
 
-/// Hands the program a transaction that the engine has begun.
+/// Hands the program a transaction that the engine has begun. The process `pid` will claim it after a restart.
 fn open(
     session: &Session,
+    pid: u32,
     reservation: PendingTxn,
     txn: Transaction,
     uses: &[RangeUse],
@@ -156,7 +168,7 @@ fn open(
     }
     let handle = reservation.handle;
     let txn = reservation.fill(txn, ranges, session.gateway.blocks.clone())?;
-    session.gateway.inheritable.add((session.user.uid, session.pid), &txn);
+    session.gateway.inheritable.add((session.user.uid, pid), &txn);
     if uses.iter().any(|it| it.writable) {
         writing::watch_for_failure(session, handle);
     }

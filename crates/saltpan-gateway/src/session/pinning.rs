@@ -36,6 +36,9 @@ pub(super) fn pin_arrays(
     if arrays.len() > MAX_PINNED_ARRAYS {
         return Err(Error::BadValue(format!("pin at most {MAX_PINNED_ARRAYS} arrays in one call")));
     }
+    if renews.is_some() {
+        session.gateway.restart.note_return(session.user.uid, session.pid);
+    }
     let reservation = session.transactions.reserve_pins(handle, arrays.len())?;
     let forgotten = reservation.forgotten.clone();
     let work = async move {

@@ -1,7 +1,7 @@
 //! Sessions across a restart: bringing them to rest when the node stops, and keeping what the last
 //! process handed over until its programs return.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -23,12 +23,16 @@ use crate::teams::SavedTeam;
 const REST_WITHIN: Duration = Duration::from_secs(3);
 /// How long ranges are kept for a process that exists and has not connected: it may be suspended.
 const KEPT_FOR: Duration = Duration::from_secs(300);
-/// A process that is running claims what it needs within this long.
+/// A process that is running makes its first claim, and each next one, within this long.
 const CLAIMED_WITHIN: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Stands for a process in another pid namespace, or for a forked child.
+pub(super) const UNKNOWN_PID: u32 = 0;
 
 /// A range, as its program knows it.
 type Name = (TxnId, u32);
+/// For each user and process that has ranges kept: when it last connected or claimed, or was found gone.
+type Claimants = Mutex<HashMap<(u32, u32), Option<Instant>>>;
 
 /// What a node that stops cleanly leaves its next process.
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,8 +54,6 @@ pub struct SavedSessions {
 struct Kept {
     range: Unclaimed,
     last_store: Option<u64>,
-    /// When its process connected again, or was found gone.
-    settled_at: Option<Instant>,
 }
 
 /// The ranges whose programs have yet to come back for them.
@@ -75,6 +77,7 @@ pub(crate) struct Restart {
     /// Read by each call that changes what would be handed over, until its answer is written.
     changing: Arc<RwLock<()>>,
     kept: Arc<Mutex<HashMap<(u32, Name), Kept>>>,
+    claimants: Arc<Claimants>,
     has_joined: Arc<SetOnce<()>>,
 }
 
@@ -82,17 +85,19 @@ impl Restart {
     pub fn new(engine: &Engine, unclaimed: Vec<Unclaimed>, saved: &SavedSessions) -> Self {
         let keep = |range: Unclaimed| {
             let last_store = saved.last_stores.get(&range.name).copied();
-            ((range.uid, range.name), Kept { range, last_store, settled_at: None })
+            ((range.uid, range.name), Kept { range, last_store })
         };
+        let known = unclaimed.iter().filter(|range| range.pid != UNKNOWN_PID);
+        let claimants = Arc::new(Mutex::new(known.map(|it| ((it.uid, it.pid), None)).collect()));
         let kept = Arc::new(Mutex::new(unclaimed.into_iter().map(keep).collect()));
-        engine.host().spawn(expire(engine.clone(), Arc::downgrade(&kept)));
+        engine.host().spawn(expire(engine.clone(), Arc::downgrade(&kept), Arc::clone(&claimants)));
         let has_joined = Arc::new(SetOnce::new());
         let (joining, joined) = (engine.clone(), has_joined.clone());
         engine.host().spawn(async move {
             joining.ready().await;
             let _ = joined.set(());
         });
-        Self { changing: Arc::default(), kept, has_joined }
+        Self { changing: Arc::default(), kept, claimants, has_joined }
     }
 
     pub fn handed_over(&self) -> HandedOver {
@@ -104,13 +109,9 @@ impl Restart {
         self.has_joined.wait().await;
     }
 
-    /// Notes that a process has connected.
+    /// Notes that a process has connected, or is still claiming.
     pub(super) fn note_return(&self, uid: u32, pid: u32) {
-        for kept in self.kept.lock().values_mut() {
-            if pid != 0 && (kept.range.uid, kept.range.pid) == (uid, pid) {
-                kept.settled_at.get_or_insert_with(Instant::now);
-            }
-        }
+        self.claimants.lock().entry((uid, pid)).and_modify(|seen| *seen = Some(Instant::now()));
     }
 
     /// False if a claim is for a range that is kept, and that shows committed bytes.
@@ -207,19 +208,25 @@ impl Restart {
 }
 
 /// Drops the ranges that nobody will come for. Time counts once the node is in service.
-async fn expire(engine: Engine, kept: Weak<Mutex<HashMap<(u32, Name), Kept>>>) {
+async fn expire(
+    engine: Engine,
+    kept: Weak<Mutex<HashMap<(u32, Name), Kept>>>,
+    claimants: Arc<Claimants>,
+) {
     let count = engine.host().metrics().counter("unclaimed_ranges");
     engine.ready().await;
     let started = Instant::now();
     while let Some(all) = kept.upgrade() {
-        let mut exists = HashMap::new();
-        all.lock().retain(|_, Kept { range, settled_at, .. }| {
-            if !*exists.entry(range.pid).or_insert_with(|| may_exist(range.pid)) {
-                // Its forked children may be using the connection that it made for them.
-                settled_at.get_or_insert_with(Instant::now);
+        let is_expected = |(&(uid, pid), seen): (&(u32, u32), &mut Option<Instant>)| {
+            if !may_exist(pid) {
+                seen.get_or_insert_with(Instant::now);
             }
+            seen.is_none_or(|at| at.max(started).elapsed() < CLAIMED_WITHIN).then_some((uid, pid))
+        };
+        let expected: HashSet<_> = claimants.lock().iter_mut().filter_map(is_expected).collect();
+        all.lock().retain(|_, Kept { range, .. }| {
             started.elapsed() < KEPT_FOR
-                && settled_at.is_none_or(|at| at.max(started).elapsed() < CLAIMED_WITHIN)
+                && (range.pid == UNKNOWN_PID || expected.contains(&(range.uid, range.pid)))
         });
         count.set(all.lock().len() as u64);
         if count.get() == 0 {
@@ -230,7 +237,6 @@ async fn expire(engine: Engine, kept: Weak<Mutex<HashMap<(u32, Name), Kept>>>) {
     }
 }
 
-/// A process in another pid namespace has the number 0.
 fn may_exist(pid: u32) -> bool {
     let pid = rustix::process::Pid::from_raw(pid.cast_signed());
     pid.is_none_or(|pid| rustix::process::test_kill_process(pid) != Err(rustix::io::Errno::SRCH))

@@ -142,12 +142,18 @@ impl Transactions {
 
     /// Takes a handle for a begin that is under way, and the memory for its ranges.
     pub fn reserve(&self, handle: Handle, ranges: usize) -> Result<PendingTxn> {
-        self.reserve_bytes(handle, ranges as u64 * RANGE_BYTES)
+        self.reserve_bytes(handle, TRANSACTION_BYTES + ranges as u64 * RANGE_BYTES)
+    }
+
+    /// Likewise for a range that is claimed after a restart. It comes back as a transaction of its own,
+    /// but is charged as the range that it was, so that all that fitted before fit again.
+    pub fn reserve_claim(&self, handle: Handle) -> Result<PendingTxn> {
+        self.reserve_bytes(handle, RANGE_BYTES)
     }
 
     /// Likewise for one that only pins some arrays.
     pub fn reserve_pins(&self, handle: Handle, arrays: usize) -> Result<PendingTxn> {
-        self.reserve_bytes(handle, arrays as u64 * self.share.pin_bytes())
+        self.reserve_bytes(handle, TRANSACTION_BYTES + arrays as u64 * self.share.pin_bytes())
     }
 
     fn reserve_bytes(&self, handle: Handle, bytes: u64) -> Result<PendingTxn> {
@@ -155,11 +161,12 @@ impl Transactions {
         if entries.contains_key(&handle) {
             return Err(Error::BadValue(format!("transaction handle {handle} is in use")));
         }
-        let charge = self.share.charge(TRANSACTION_BYTES + bytes, Term::Long)?;
+        let charge = self.share.charge(bytes, Term::Long)?;
         let (forgotten, settled) = (CancellationToken::new(), CancellationToken::new());
         let _settles = settled.clone().drop_guard();
         entries.insert(handle, Entry { forgotten: forgotten.clone(), settled, open: None });
-        Ok(PendingTxn { entries: self.entries.clone(), handle, forgotten, charge, _settles })
+        let entries = self.entries.clone();
+        Ok(PendingTxn { entries, handle, forgotten, is_handed_over: false, charge, _settles })
     }
 
     /// Ready once the begins that were forgotten so far have started to free their locks.
@@ -233,6 +240,8 @@ pub(super) struct PendingTxn {
     entries: Arc<Mutex<HashMap<Handle, Entry>>>,
     pub handle: Handle,
     pub forgotten: CancellationToken,
+    /// Its transaction is in memory already, and a refusal would lose its bytes.
+    pub is_handed_over: bool,
     charge: Charge,
     _settles: DropGuard,
 }
@@ -250,7 +259,10 @@ impl PendingTxn {
         let runs: Vec<_> = (0..ranges.len()).map(|range| engine.written_runs(range)).collect();
         let more_bytes =
             engine.ranges().iter().map(text).sum::<u64>() + runs.iter().sum::<u64>() * RUN_BYTES;
-        self.charge.resize(self.charge.bytes() + more_bytes, Term::Long)?;
+        match self.is_handed_over {
+            true => self.charge.set(self.charge.bytes() + more_bytes),
+            false => self.charge.resize(self.charge.bytes() + more_bytes, Term::Long)?,
+        }
         let txn = OpenTxn {
             memory: Mutex::new(Memory { charge: self.charge.take(), runs, extents: 0 }),
             engine,
