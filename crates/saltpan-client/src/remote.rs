@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 
+use saltpan_proto::Reason;
 use saltpan_proto::local::{BlockGrid, Call, Claim, Handle, RangeRef, ReadRange, Reply, ToNode};
 
 use crate::interrupt::WaitLimit;
@@ -104,11 +105,16 @@ impl RemoteRange {
         Call::Reclaim { txn: txn.handle, claim: claim.into() }
     }
 
-    /// What it has become, by the answer to that call.
+    /// What it has become, by the answer to that call. An answer of another kind would only come again.
     pub(crate) fn claimed(&self, txn: Arc<Remote>, reply: Reply) -> Result<Self> {
         let is_same =
             |ranges: &[Opened]| matches!(ranges, [it] if BlockGrid::of(&it.selection) == self.grid);
-        let id = unpack!(reply, Reply::Begun { id, ranges, .. } if is_same(&ranges) => id)?;
+        let id = unpack!(reply, Reply::Begun { id, ranges, .. } if is_same(&ranges) => id);
+        let node = txn.link.node;
+        let id = id.map_err(|error| {
+            Reason::NotKept
+                .error(format!("this program's node, {node}, is gone, and in its place {error}"))
+        })?;
         Ok(Self { txn, id, position: 0, grid: self.grid })
     }
 
