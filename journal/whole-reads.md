@@ -12,7 +12,8 @@ from which it answers the next call without asking the file.
 
 A failure that may pass, such as a full share, is tried again for 10 s first. `.npy` files keep the page cache and `EIO`, since NumPy checks the length of what it read.
 
-Two cases are left. Linux drops the signal for the first process of a pid namespace (MNT5). And if the mount's own process is killed, the kernel answers in its place. A read of over 1 MiB that is under way then ends short, and a program that reads on after the error can meet the stale buffer.
+One case is left. If the mount's own process is killed, the kernel answers in its place. A read of over 1 MiB that is under way then ends short, and a program that reads on after the error can meet the stale buffer (`test_killed_mount.py`).
+A second process that holds the FUSE device could answer in the mount's place. It was not built: the requests that the dead one had taken would hang before Linux 6.9, and a job's end kills both.
 
 ## Cost
 

@@ -103,6 +103,8 @@ def conflict(one: Attrs, other: Attrs, keys: Iterable[str] = MEANING) -> str | N
 def difference(one: Attrs, other: Attrs, keys: Iterable[str] = MEANING) -> str | None:
     """Like `conflict`, but one that only one of them has counts too."""
     for key in keys:
+        if key == "location" and not ("mesh" in one or "mesh" in other):
+            continue  # Outside UGRID it is free text.
         if not _is_same(_spelled(key, one.get(key)), _spelled(key, other.get(key)), key):
             return key
     return None

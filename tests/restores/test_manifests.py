@@ -105,3 +105,12 @@ def test_damage_to_any_part_of_a_manifest_is_noticed(pool, tmp_path, old, new):
     with pytest.raises(OSError, match="is damaged"):
         housekeeping.restore_backup(pool, tmp_path / "b", to="e")
     assert pool.list_groups() == ["d"]
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o644], ids=["closed", "control"])
+def test_a_copy_from_an_old_backup_is_as_closed_as_its_namesake(pool, tmp_path, mode):
+    """TOL17."""
+    folder = old_backup(pool, tmp_path / "b", ["d/v", "d/w"])
+    pool.create("d/v", 1, "i8", mode=mode)
+    housekeeping.restore_backup(pool, folder, "d", to="trial")
+    assert pool.open("trial/v").mode == mode & pool.open("trial/w").mode

@@ -90,6 +90,8 @@ class _FromBackup:
             None if manifest.scratch is None else {*manifest.left_out, *manifest.scratch}
         )
         self.version = manifest.version if manifest.pool == pool.id else None
+        # A backup of release 0.2 names no pool, so it may be of this one.
+        self._is_of_another_pool = manifest.pool not in (None, pool.id)
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         stored = self._files[saved.name]
@@ -108,12 +110,12 @@ class _FromBackup:
             return _npy_files.has_other_rows(live, shape, file, stored.offset)
 
     def accesses(self, nodes: list[Saved]) -> list[list[Access]]:
-        if self.version is None:
+        if self._is_of_another_pool:
             return [[] for _ in nodes]
-        found = accesses_to(self._pool, nodes, self.version, is_kept=False)
+        found = accesses_to(self._pool, nodes, version := self.version or 0, is_kept=False)
         # The pool forgets what replaced an array once no snapshot has it, so those go by name.
         gone = [it for it, known in zip(nodes, found, strict=True) if not known]
-        by_name = self._of_namesakes([it for it in gone if it.name in self.arrays], self.version)
+        by_name = self._of_namesakes([it for it in gone if it.name in self.arrays], version)
         return [known or by_name.get(it.name, []) for it, known in zip(nodes, found, strict=True)]
 
     def _of_namesakes(self, gone: list[Saved], version: int) -> dict[str, list[Access]]:

@@ -158,7 +158,7 @@ def _form(variable: Variable, dataset: Dataset, coding: Coding, coordinates: set
         tuple(sorted(enum.items())) if enum else None,
         variable.path in coordinates,
         parent.path if parent else None,
-        encode_attrs(_described(attrs, ATTRS)),
+        encode_attrs(_described(attrs, {*ATTRS} - {"location"})),
         encode_attrs(handed_down) if handed_down and not coding.is_time else None,
     )
 

@@ -1,6 +1,6 @@
 //! The rules of docs/security.md, over a flat map of whole names. It shares no code with the directory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::{Access, Edit, User};
 
@@ -21,6 +21,8 @@ pub struct Node {
 pub struct Model {
     pub nodes: BTreeMap<String, Node>,
     counter: u64,
+    /// The serials of the arrays that have replaced another of their owner's.
+    successors: BTreeSet<u64>,
     /// Whether the operator has ever made an array, a group or a snapshot.
     pub knows_operator: bool,
 }
@@ -53,7 +55,17 @@ impl Model {
         let (model, vacated) = (self.clone(), BTreeMap::new());
         let mut change = Change { before: self, model, user, umask, vacated };
         edits.iter().try_for_each(|edit| change.edit(edit))?;
-        Some(change.model)
+        let mut model = change.model;
+        for (name, old) in self.nodes.iter().filter(|it| !is_under(it.0, ".staging")) {
+            let new = model.nodes.get(name).filter(|it| it.access.owner == old.access.owner);
+            let new = new.filter(|it| !(it.is_group || old.is_group || model.has(old.serial)));
+            model.successors.extend(new.map(|it| it.serial));
+        }
+        Some(model)
+    }
+
+    fn has(&self, serial: u64) -> bool {
+        self.nodes.values().any(|it| it.serial == serial)
     }
 
     pub fn under<'a>(&'a self, top: &'a str) -> impl Iterator<Item = (&'a String, &'a Node)> {
@@ -244,12 +256,27 @@ impl Change<'_> {
         moved[0].1.rank = self.vacated.remove(&self.place_of(to)).unwrap_or(rank);
         for (rest, mut node) in moved {
             let name = format!("{to}{rest}");
-            if inherits && self.owns(node.access) {
+            let rewritten = self.rewritten_by(&node, to).filter(|_| replaces && rest.is_empty());
+            if inherits && let Some(access) = rewritten {
+                node.access = access;
+            } else if inherits && self.owns(node.access) {
                 node.access = self.heir(&name, node.is_group);
             }
             self.model.nodes.insert(name, node);
         }
         Some(())
+    }
+
+    /// The permissions of a colleague's array, if this new and hidden one is the user's rewrite of it.
+    fn rewritten_by(&self, new: &Node, name: &str) -> Option<Access> {
+        let old = self.before.nodes.get(name)?;
+        require(!(old.is_group || new.is_group || self.model.has(old.serial)))?;
+        require(self.may_write(old.access) && old.access.owner != self.user.uid)?;
+        require(self.before.under(".staging").any(|(_, it)| it.serial == new.serial))?;
+        require(
+            new.access.owner == self.user.uid && !self.before.successors.contains(&new.serial),
+        )?;
+        Some(old.access)
     }
 
     fn heir(&self, name: &str, is_group: bool) -> Access {
