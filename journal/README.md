@@ -730,6 +730,103 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [XR19](bug-XR19-labels-rounded-together.md) | Labels were rounded to other labels |
 | [XR20](bug-XR20-object-array-rounds-integers.md) | An object array with a gap rounded its integers |
 | [XR21](bug-XR21-export-without-what-places-a-value.md) | A gathered or ragged variable was exported without what places its values |
+| [ADM4](bug-ADM4-replaced-scratch-coordinate.md) | A restore took a replaced scratch coordinate for a new one |
+| [ADM8](bug-ADM8-doctor-passed-a-node-that-was-down.md) | Doctor passed on a machine whose node was down |
+| [ADM14](bug-ADM14-directory-only-capacity.md) | Directory-only nodes counted as capacity |
+| [CHK3](bug-CHK3-one-refusal-was-final.md) | A view was lost because a holder was away when it was claimed |
+| [CHK4](bug-CHK4-a-wait-woke-for-a-neighbour.md) | `wait_for_change` returned for a range that nobody had written |
+| [CL20](bug-CL20-bare-drops.md) | Without userfaultfd, a bare drop left a spill's old bytes |
+| [CL77](bug-CL77-contiguous-types-in-any-memory.md) | MPICH 4.0 sent contiguous types short from ordinary memory |
+| [CL85](bug-CL85-guards.md) | A guard left a spill's old bytes (fixed but for `io_uring`) |
+| [CNX2](bug-CNX2-a-late-wait.md) | `MPI_Wait` after a failed transaction gave SIGSEGV |
+| [CNX3](bug-CNX3-small-copies.md) | Many small pending messages got their rank killed |
+| [CNX4](bug-CNX4-reads-under-another-library.md) | Under another I/O library, a read into a view fell short |
+| [CNX9](bug-CNX9-sections-of-read-views.md) | Sending a section of a read view gave a bare SIGSEGV |
+| [CNX10](bug-CNX10-temporaries-of-mpi.md) | A reduction beyond memory got its rank killed (fixed under `saltpan exec`) |
+| [CNX12](bug-CNX12-dask-beside-a-cut.md) | Dask computations failed beside a node that was cut off |
+| [CNX14](bug-CNX14-no-disk-for-copies.md) | A missing `TMPDIR` got a rank killed |
+| [CNX16](bug-CNX16-dask-beside-a-frozen-node.md) | Dask computations hung on a frozen node |
+| [COR3](bug-COR3-drain-beside-a-dead-drive.md) | A drain counted a node without a drive as a failure domain |
+| [DAT2](bug-DAT2-history-refuses-appends.md) | A new `history` refused an append |
+| [DAT5](bug-DAT5-reopening-showed-earlier-values.md) | Closing, overwriting and opening an array showed its earlier values |
+| [DAT9](bug-DAT9-replaced-dataset-with-no-index.md) | A delayed append with no index followed the rows of another dataset |
+| [DS122](bug-DS122-own-calls-on-a-dead-node.md) | A task's own calls did not leave a dead node |
+| [DS123](bug-DS123-persisted-twice.md) | A dataset that was persisted twice lost its version (partly open) |
+| [IMP9](bug-IMP9-short-sources-read-as-zeros.md) | A short source of an HDF5 dataset was imported as zeros |
+| [JOB7](bug-JOB7-suspended-job.md) | A suspended job gave up |
+| [JOB9](bug-JOB9-stalled-terminal.md) | A stalled terminal lost healthy nodes |
+| [JOB10](bug-JOB10-large-allreduce.md) | A large `allreduce` got a rank killed |
+| [JOB11](bug-JOB11-replaced-launcher.md) | A job stopped when a launcher died and another took its place |
+| [KN1](bug-KN1-map-and-shared-objects.md) | The check missed `map` and `b = a` |
+| [KN5](bug-KN5-append-lands-as-its-computation-fails.md) | A delayed append landed as its computation failed (partly open) |
+| [KN5](bug-KN5-repeated-task-appends-twice.md) | A task that Dask ran again appended twice |
+| [KN6](bug-KN6-groups-that-read-in-two-ways.md) | An upgrade changed what readers got of a subgroup |
+| [KN7](bug-KN7-chained-assignment.md) | `a[0][1] = 5` was lost |
+| [KN8](bug-KN8-healthy-before-the-third-parity.md) | A pool of 12+3 was healthy while extents were still 6+2 |
+| [KN9](bug-KN9-CON11-CON15-commits-with-no-witness.md) | Commits of which no witness answers (open) |
+| [KN10](bug-KN10-a-replaced-voter-made-a-second-quorum.md) | A voter that had been replaced made a second quorum |
+| [KN11](bug-KN11-shunned-nodes-came-back.md) | A partial partition used up the restarts |
+| [KN12](bug-KN12-an-opener-waited-for-its-own-batch.md) | After a restart, a batch's opener waited for its own batch |
+| [KN14](bug-KN14-restart-while-forming.md) | A restart broke a team that was forming |
+| [KN17](bug-KN17-name-of-the-job-records.md) | Anyone could take `.jobs-UID` |
+| [KN47](bug-KN47-inputs-that-changed.md) | A restart mixed old and new inputs |
+| [LED6](bug-LED6-team-never-met.md) | A team never met in a partial partition |
+| [MNT4](bug-MNT4-slow-choice-never-pins.md) | A snapshot failed beside a thread that kept the GIL |
+| [MNT5](bug-MNT5-first-process-gets-no-signal.md) | A container's first process read on after a mounted file had failed |
+| [MNT6](bug-MNT6-export-needs-an-unused-coordinate.md) | An export was refused for a closed coordinate that it does not use |
+| [OPS1](bug-OPS1-drain-ended-under-a-program.md) | A pause or a restart ended a drain under an open view |
+| [OPS2](bug-OPS2-drain-never-returned.md) | A drain neither returned nor failed while a directory-only node was down |
+| [OPS3](bug-OPS3-new-node-at-an-old-address.md) | A new node answered for the dead one whose address it had |
+| [OPS4](bug-OPS4-prepared-drain-called-stalled.md) | Status called a prepared drain stalled, and its advice ended a job |
+| [OPS5](bug-OPS5-healthy-with-crowded-votes.md) | Healthy with three of five votes in one rack |
+| [OPS6](bug-OPS6-power-cut-forgot-a-move.md) | A power cut forgot a confirmed move-node |
+| [OPS7](bug-OPS7-four-votes-with-no-warning.md) | A prepared drain left a pool of five with four voters |
+| [OPS8](bug-OPS8-prepared-drain-ended.md) | A pause turned a prepared drain into a full one |
+| [OPS9](bug-OPS9-drain-of-a-third-domain.md) | The drain of a third domain's last node was accepted |
+| [PUB7](bug-PUB7-export-without-filling.md) | A step that was added to an export had zeros where it was not written |
+| [PUB8](bug-PUB8-long-series-kill-the-importer.md) | An import beside a long series was killed for memory |
+| [PYX1](bug-PYX1-import-hides-inherited-coordinates.md) | An import into a subgroup relabelled its stored values |
+| [PYX2](bug-PYX2-import-crosses-a-conversion.md) | An import committed under units that had changed meanwhile |
+| [PYX3](bug-PYX3-fill-value-of-another-type.md) | Masked values became numbers |
+| [PYX4](bug-PYX4-export-cuts-ragged-arrays.md) | `--range` and `--split` gave stations each other's measurements |
+| [PYX5](bug-PYX5-append-overwrites-ragged-counts.md) | An append overwrote a ragged array's counts |
+| [PYX10](bug-PYX10-classic-file-drops-a-fill.md) | Classic and mounted files dropped a `_FillValue` |
+| [PYX13](bug-PYX13-overlap-relabels-other-variables.md) | `--overlap last` replaced the coordinates of variables that stayed |
+| [PYX14](bug-PYX14-rounded-times-are-doubled.md) | With `--lossy time`, a repeated append doubled its steps |
+| [PYX18](bug-PYX18-location-refuses-a-join.md) | Stations' files were not joined if their `location` differed |
+| [RCD5](bug-RCD5-SEC38-one-write-released-every-version.md) | One write released all that a paused node kept |
+| [REV4](bug-REV4-finished-job-failed.md) | A finished job was FAILED |
+| [REV5](bug-REV5-hook-drained-under-a-suspended-job.md) | The Slurm hook completed a drain under a suspended job |
+| [RUN4](bug-RUN4-attributes-of-an-uncommitted-step.md) | An attribute showed an uncommitted step's change |
+| [RUN6](bug-RUN6-two-snapshots-of-one-version.md) | A snapshot was judged by another's place |
+| [RUN7](bug-RUN7-state-handed-to-a-function.md) | A name for the state could not serve a function for each year |
+| [SLO1](bug-SLO1-stuttering-leader-never-named.md) | A leader that stutters could keep the lead, and never be named |
+| [STR2](bug-STR2-points-beside-a-loss.md) | `vindex` called whole points lost |
+| [STR3](bug-STR3-status-hid-lost-arrays.md) | One lost tile hid all other lost arrays |
+| [TOL1](bug-TOL1-restore-after-a-move.md) | Closing a restored array left its source open |
+| [TOL2](bug-TOL2-rename-reopens-closed-values.md) | A colleague's rename reopened a closed array's snapshots |
+| [TOL3](bug-TOL3-an-undone-deletion-left-its-snapshots-open.md) | An array that an undo brought back left its snapshots open |
+| [TOL4](bug-TOL4-an-undo-left-a-receipt.md) | An undone delayed write was never made again |
+| [TOL5](bug-TOL5-append-relabels-a-longer-variable.md) | An append relabelled a variable that had outlasted a restore |
+| [TOL6](bug-TOL6-truncation-cuts-a-subgroups-own-axis.md) | `truncate --along` cut a subgroup's own dimension |
+| [TOL7](bug-TOL7-backup-reopens-a-given-array.md) | A restored backup opened an array that had been given away and closed |
+| [TOL8](bug-TOL8-restore-merges-two-arrays.md) | After a restore had undone a rename, a purge took another array too |
+| [TOL12](bug-TOL12-undone-step.md) | A job could not go on after its step was undone |
+| [TOL13](bug-TOL13-upgrade-merges-two-arrays.md) | The first start on format 8 could make two live arrays one |
+| [TOL17](bug-TOL17-old-backup-reopens-an-array.md) | A copy from a backup of 0.2 was more open than its original |
+| [USR8](bug-USR8-snapshots-outran-the-quota.md) | Snapshots outran a quota while a node was paused |
+| [USR9](bug-USR9-one-user-filled-a-default-pool.md) | One user filled the disk of a default pool of stand-ins |
+| [USR12](bug-USR12-opening-pins.md) | Fifty threads with a small view each got their program killed |
+| [VW1](bug-VW1-a-parked-store-failed-its-spill.md) | A clean restart failed a spill that was being written |
+| [VW2](bug-VW2-a-timer-made-a-failure-final.md) | A load died just after its node had returned |
+| [VW3](bug-VW3-claims-cost-twice-as-much.md) | Views that had fitted did not fit after a restart |
+| [VW4](bug-VW4-a-childs-ranges-expired-with-its-parent.md) | A suspended child lost its spill |
+| [XR8](bug-XR8-quick-restart-fails-a-dask-write.md) | A quick restart failed a Dask write |
+| [XR9](bug-XR9-drain-fails-dask-writes.md) | Every Dask write failed beside a drained node |
+| [XR10](bug-XR10-delayed-write-of-a-persisted-dataset.md) | A delayed write lost its persisted input |
+| [XR11](bug-XR11-failed-append-is-overtaken.md) | Later appends overtook one that had failed |
+| [XR14](bug-XR14-dask-write-stalls.md) | A Dask write stalled for a minute on a dead node |
+| [XR22](bug-XR22-export-lacks-unlisted-coordinates.md) | One variable was exported without the coordinates that its neighbours list |
 
 The designs and checks that several of them share:
 
@@ -770,3 +867,7 @@ The designs and checks that several of them share:
 - [What a plan has read is a condition of its commit](what-a-plan-has-read.md)
 - [What labels a value](what-labels-a-value.md)
 - [A read through the mount is whole, or its program hears of it](whole-reads.md)
+- [Dask's work leaves a node that cannot serve it](dask-failover.md)
+- [The inputs of a job](inputs-of-a-job.md)
+- [Which array a restored copy is](restored-identity.md)
+- [One place says what is safe](what-is-safe.md)
