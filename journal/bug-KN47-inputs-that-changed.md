@@ -8,7 +8,7 @@
 
 **Fix.** Each rank commits what it read outside its steps: arrays, lengths, attributes, snapshots, and files that Python opens. A restart compares them. It is also refused if it has emptied a file that steps added to. Attributes on `team` are variables.
 
-**Cost.** Up to 1 MiB of each array and 64 MiB of files are read twice before a loop. A job whose input has changed is refused.
+**Cost.** Up to 1 MiB of each array and 64 MiB of files are read twice before a loop. A job whose input has changed is refused. With the audit hook and the other new checks, an empty step of `bench/step_checks.py` took 3.0 ms for 2.4, and 400 to 450 ms for 320 with 100,000 tuples.
 
 **What is left.** What never passes through the library or the interpreter. [The inputs of a job](inputs-of-a-job.md) shows why, and `test_what_another_program_reads_for_the_job_gives_no_mixed_answer` stays marked.
 

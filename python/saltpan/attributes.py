@@ -21,9 +21,10 @@ class Attributes(MutableMapping[str, Any]):
         self._owner = owner
         self._values = values
         self._save = save
+        self._is_watched = _native.watches_inputs()
 
     def __getitem__(self, name: str) -> Any:
-        if _native.watches_inputs():
+        if self._is_watched and _native.watches_inputs():
             _native.admit_attribute_read(*self._owner, ascii(name), _text(self._values, name))
         return self._values[name]
 
@@ -53,7 +54,7 @@ class Attributes(MutableMapping[str, Any]):
         return dict(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return dict, (dict(self),)
+        return dict, (self._values,)
 
     def __repr__(self) -> str:
         return repr(self._values)

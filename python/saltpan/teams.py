@@ -200,6 +200,8 @@ class Team:
         is_interactive, at_start = self.size == 1 and hasattr(sys, "ps1"), None
         is_checked = self._native.may_be_restarted() and not is_interactive
         stack = Stack(sys._getframe(), maker) if is_checked else None
+        if stack and self._variables:
+            self._variables.read_attributes(stack)
         cleared = files.enter_loop()
         has_run = self._native.begin_loop(_connection(), count, stack.identity() if stack else 0)
         is_committed = False

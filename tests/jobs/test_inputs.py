@@ -38,6 +38,10 @@ CHANGED = {
     "replaced": ("in/rate", job(REPLACE + "2", "x = rate[:].sum()")),
     "length": ("the length", job("with rate.append(1) as y: y[:] = 1", "x = len(rate)")),
     "attribute": ("'scale'", job("rate.attrs['scale'] = 2", "x = rate.attrs.copy()['scale']")),
+    "attributes that are kept": (
+        "'scale'",
+        job("rate.attrs['scale'] = 2", "x = rate.attrs", "x['scale']"),
+    ),
     "snapshot": ("in/rate", job(WRITE, "x = pool.snapshot(name)[name]", "x[0]")),
     "snapshot, read late": (
         "in/rate",
@@ -80,7 +84,7 @@ def test_an_input_that_has_changed_since_a_committed_step_is_named(stand_ins, po
     [trial] = trials(stand_ins, program)
     unbegun, *begun = trial.endings
     # With no step committed the job takes the new input, unless its own step may have changed that.
-    assert bool(unbegun[0]) == (case == "attribute")
+    assert bool(unbegun[0]) == case.startswith("attribute")
     refusals = trial._replace(endings=begun).refusals()
     assert len(refusals) >= len(begun) - 1  # After its last step, a job reads no snapshot again.
     assert all(named in it and "has changed since" in it for it in refusals), refusals

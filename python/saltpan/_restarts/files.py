@@ -100,13 +100,6 @@ def _contents(path: str) -> int:
     return digest
 
 
-def _hear(event: str, arguments: tuple[Any, ...]) -> None:
-    if event in _EVENTS:
-        # An error here would become that of the program's call.
-        with contextlib.suppress(OSError, TypeError, ValueError):
-            _note(event, arguments)
-
-
 def _note(event: str, arguments: tuple[Any, ...]) -> None:
     path = os.path.abspath(os.fsdecode(arguments[event == "os.rename"]))
     is_code = path.endswith(".py") or "/__pycache__/" in path or "-packages/" in path
@@ -133,4 +126,12 @@ def _note(event: str, arguments: tuple[Any, ...]) -> None:
 @functools.cache
 def watch() -> None:
     """Follow the process's files from now on."""
-    sys.addaudithook(_hear)
+    events, is_finalizing = _EVENTS, sys.is_finalizing  # The hook outlives this module's globals.
+
+    def hear(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in events and not is_finalizing():
+            # An error here would become that of the program's call.
+            with contextlib.suppress(OSError, TypeError, ValueError):
+                _note(event, arguments)
+
+    sys.addaudithook(hear)

@@ -197,11 +197,12 @@ class Flow:
         own, whole = self._all[at].positions, self._all[call].positions
         if self._all[at].opname not in _LOADS or self._all[call].opname not in ("CALL", "CALL_KW"):
             return False
+        if at > call or not _has(whole, own):
+            return False
         is_receiver = _start(own) == _start(whole) and self._all[at + 1].opname in _ATTRIBUTES
         later = self._all[at + 1 + is_receiver : call]
         idle = "PRECALL", "KW_NAMES", "PUSH_NULL", "LOAD_CONST", "EXTENDED_ARG"
-        is_operand = any(_has(it.positions, own) for it in later if it.opname not in idle)
-        return at < call and _has(whole, own) and not is_operand
+        return not any(_has(it.positions, own) for it in later if it.opname not in idle)
 
     def _may_recur(self, at: int) -> bool:
         """Whether it is in a loop."""

@@ -22,6 +22,7 @@ from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arr
 from saltpan._restarts.stack import HIDDEN, TEAM, Key, Liveness, Place, Stack, is_own, label_of
 from saltpan._team_state import State, attributes
 from saltpan.array import Array
+from saltpan.attributes import Attributes
 
 _STATE_KEY = "variables"
 _ATTRIBUTE_DEPTH = 3
@@ -107,6 +108,12 @@ class Variables:
         self._turns: dict[Key, int] = {}
         self._warned: set[str] = set()
         self._is_lost_for_good = False
+
+    def read_attributes(self, stack: Stack) -> None:
+        """A variable that holds an array's `attrs` has read them all, whichever the steps use."""
+        for _, value, _ in self._values(stack):
+            if type(value) is Attributes:
+                value.copy()
 
     def enter(self, stack: Stack, cleared: set[str]) -> None:
         """The program has reached a loop, whose committed state has yet to be restored."""
