@@ -35,6 +35,8 @@ NAMING_LABELS = (
     *NAMING_POSITIONS,
 )
 """They name the variables that say where and when their own variable's values lie."""
+NAMING_FIELDS = ("formula_terms", "cell_measures")
+"""What these name, such as a surface pressure, may also be a field in its own right."""
 NAMING_VARIABLES = (*NAMING_LABELS, "ancillary_variables")
 
 PROJECTION = (

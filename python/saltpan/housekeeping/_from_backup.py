@@ -89,11 +89,16 @@ class _FromBackup:
         self.omitted: Collection[str] | None = (
             None if manifest.scratch is None else {*manifest.left_out, *manifest.scratch}
         )
+        self._unwritten = {*manifest.unwritten}
         self.version = manifest.version if manifest.pool == pool.id else None
         # A backup of release 0.2 names no pool, so it may be of this one.
         self._is_of_another_pool = manifest.pool not in (None, pool.id)
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
+        # Loading passes over runs of the fill value, which writes must not take for placeholders.
+        if saved.dims is not None and all(saved.shape) and saved.name not in self._unwritten:
+            with copy.write().copying() as writer:
+                writer._opened().native.clear(0)
         stored = self._files[saved.name]
         with _npy_files.open_file(self._folder, stored.file, self._uid) as file:
             if (

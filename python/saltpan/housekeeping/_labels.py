@@ -5,7 +5,7 @@ that it lists, and those that anything in its group lists, if it has all their d
 that is restored also needs all else that it names by the CF conventions, such as bounds.
 """
 
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import cache
 from itertools import zip_longest
@@ -32,16 +32,6 @@ from saltpan.pool import Pool
 
 _DEFAULTED = ("units", "calendar", *_cf.PACKING)
 """Labels differ even if only one side has one of these."""
-
-
-def write_zeros(nodes: Collection[Saved], copies: Iterable[tuple[SavedArray, Array]]) -> None:
-    """A restore passes over runs of the fill value. In labels they must count as written."""
-    listed = {leaf_of(name) for each in nodes for name in _cf.named(decoded(each.attrs))}
-    for saved, copy in copies:
-        is_label = leaf_of(saved.name) in listed or saved.dims == [leaf_of(saved.name)]
-        if is_label and copy.dtype.kind in "iuf" and all(saved.shape):
-            with copy.write().copying() as writer:
-                writer._opened().native.clear(0)
 
 
 class _Tree:

@@ -37,6 +37,8 @@ class Manifest:
     left_out: list[str]
     scratch: list[str] | None
     """The scratch arrays, which no backup has. Older releases did not record them."""
+    unwritten: list[str]
+    """Variables that were never written, as a template's. Their files are like those of zeros."""
     notes: list[str] = field(default_factory=list)
     """What the conversion of an older format had to decide."""
     disputed: dict[str, str] = field(default_factory=dict)
@@ -55,6 +57,7 @@ def write(folder: Path, manifest: Manifest) -> None:
         "arrays": [_entry(each) | asdict(files[name]) for name, each in manifest.arrays.items()],
         "left_out": manifest.left_out,
         "scratch": manifest.scratch,
+        "unwritten": manifest.unwritten,
     }
     (folder / _NAME).write_text(json.dumps({"checksum": _checksum(contents)} | contents, indent=1))
 
@@ -106,6 +109,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
         {it.name: _stored(it) for it in arrays},
         contents["left_out"],
         contents.get("scratch"),
+        contents.get("unwritten", []),
         notes,
         disputed,
     )

@@ -169,8 +169,6 @@ class Restore:
         copies = hidden.build(self._wanted)
         arrays = {at: it for at, it in sorted(self._wanted.items()) if isinstance(it, SavedArray)}
         source = self._source
-        nodes = [*source.arrays.values(), *source.groups.values()]
-        _labels.write_zeros(nodes, ((saved, copies[at]) for at, saved in arrays.items()))
         for name, saved in arrays.items():
             try:
                 source.fill(saved, copies[name], name)

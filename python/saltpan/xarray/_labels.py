@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import contextlib
 import hashlib
-from collections.abc import Container, Hashable, Iterable, Sequence
+import math
+from collections.abc import Container, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -14,6 +16,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from saltpan import _native
+from saltpan._indexing import slabs
 from saltpan._meaning import Meaning
 from saltpan._revision import Revision
 from saltpan.array import Array
@@ -49,6 +52,14 @@ class Place:
     def read(self) -> NDArray[Any]:
         """The raw labels that it has now."""
         return np.asarray(self.array[(*self.index, ...)])
+
+    def slabs(self) -> Iterator[NDArray[Any]]:
+        """The same, in consecutive pieces."""
+        with self.array.read((*self.index, ...)).copying() as reader:
+            size, dtype = math.prod(reader.shapes[0]), self.array.dtype
+            for (run,) in slabs([size], dtype.itemsize, _COMPARED_BYTES):
+                reader.read_into(piece := np.empty(run.stop - run.start, dtype), start=run.start)
+                yield piece
 
 
 @dataclass(frozen=True)
@@ -88,11 +99,29 @@ class Given:
 
     def fills_gaps(self) -> bool:
         """Whether they differ from the stored ones, but only where those are not written."""
-        labels = self.place.read()
-        gaps = ~self._is_set(labels)
-        if not gaps.any() or self.codec.matches(self.variable.values, labels):
-            return False
-        return not (_is_any_written(self.place.array, self.place.index, gaps) or self.relabels())
+        has_gaps = False
+        for piece in self.pieces():
+            gaps = ~piece._is_set(piece.place.read())
+            if _is_any_written(piece.place.array, piece.place.index, gaps):
+                return False
+            has_gaps |= bool(gaps.any())
+        same = (it.codec.matches(it.variable.values, it.place.read()) for it in self.pieces())
+        return has_gaps and not all(same) and not self.relabels()
+
+    def pieces(self) -> Iterator[Given]:
+        """Runs of its rows, in whole Dask chunks, since a cell measure may not fit in memory."""
+        if self.variable.nbytes <= _COMPARED_BYTES or not self.variable.ndim:
+            yield self
+            return
+        rows, (span, *rest) = len(self.variable), self.place.index
+        least = max(rows * _COMPARED_BYTES // self.variable.nbytes, 1)
+        chunks, start = self.variable.chunks, 0
+        for stop in accumulate(chunks[0]) if chunks else (*range(least, rows, least), rows):
+            if stop - start >= least or stop == rows:
+                index = (slice(span.start + start, span.start + stop), *rest)
+                place = replace(self.place, index=index)
+                yield replace(self, place=place, variable=self.variable[start:stop])
+                start = stop
 
     def may_relabel(self) -> bool:
         """Like `relabels`, but it spares Dask what work it can."""
@@ -102,6 +131,9 @@ class Given:
 
     def relabels(self) -> bool:
         """Whether they differ from any that are written. They may fill in the others."""
+        return any(it.place.is_written() and it._differs() for it in self.pieces())
+
+    def _differs(self) -> bool:
         array, labels, values = self.place.array, self.place.read(), self.variable.values
         is_written = self._is_set(labels)
         # The zeros of an index may be placeholders.
@@ -110,7 +142,7 @@ class Given:
             is_other = self.codec.encode(values) != labels
             if _is_any_written(array, self.place.index, is_other & ~is_written):
                 # Another region may have filled them in since they were read.
-                return self.place.read().tobytes() == labels.tobytes() or self.relabels()
+                return self.place.read().tobytes() == labels.tobytes() or self._differs()
         return not self.codec.matches(values[is_written], labels[is_written])
 
     def _is_set(self, labels: NDArray[Any]) -> Any:
@@ -175,7 +207,7 @@ class Labels:
         try:
             self._check_meanings(pool)
             changed = [
-                at for at, old in self.kept if at.has_changed() and digest([at.read()]) != old
+                at for at, old in self.kept if at.has_changed() and digest(at.slabs()) != old
             ]
             changed += [it.place for it in self.filled if it.place.has_changed() and it.relabels()]
             if changed:

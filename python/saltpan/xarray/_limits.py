@@ -32,6 +32,9 @@ class Limits:
             {key: attrs[key] for key in (*_DECIDING, *_cf.MARKS) if attrs.get(key) is not None}
             for attrs in (given.encoding | given.attrs, stored.attrs)
         )
+        has_packing = not new.keys().isdisjoint((*_cf.PACKING, "_Unsigned"))
+        if not (has_packing or _cf.difference(new, old, _cf.LIMITS)) and given.dtype.kind == "f":
+            return None  # They are the stored ones. `where` keeps them, and drops their packing.
         has_any = stored.dtype.kind in "iuf" and any(key in new | old for key in _cf.LIMITS)
         if not (has_any and _cf.difference(new, old, _DECIDING)):
             return None

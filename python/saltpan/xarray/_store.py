@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import contextlib
 import warnings
-from collections.abc import Hashable, Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import product
@@ -22,7 +22,7 @@ from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import Error, NotFound, PermissionDenied
 from saltpan.pool import Pool
-from saltpan.xarray import _coding, _meaning
+from saltpan.xarray import _coding, _meaning, _time_bounds
 from saltpan.xarray._backend import flat_variables
 from saltpan.xarray._coding import Codec, is_time
 from saltpan.xarray._labels import Given, Labels, Place
@@ -104,7 +104,7 @@ class SaltpanStore(WritableCFDataStore):
         """
         if clash := sorted(self._stored.keys() & (encoding or {}).keys()):
             raise ValueError(f"variable {clash[0]!r} already exists, but encoding was provided")
-        dataset = self._without_context(dataset, below or {}, writer.labels)
+        dataset = self._without_context(dataset, below or {}, writer.labels, encoding or {})
         unlimited = _unlimited(dataset, unlimited_dims)
         dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
 
@@ -122,7 +122,7 @@ class SaltpanStore(WritableCFDataStore):
         plan = writer if isinstance(writer, Writer) else Writer(self.pool, self.name, self.mode)
         variables = {_array_name(name): each for name, each in variables.items()}
         if plan is not writer and self._stored:  # It has not been through `add`.
-            dataset = self._without_context(_as_dataset(variables, attributes), {}, plan.labels)
+            dataset = self._without_context(_as_dataset(variables, attributes), {}, plan.labels, {})
             variables = {str(name): each for name, each in dataset.variables.items()}
         new = {name: each for name, each in variables.items() if name not in self._stored}
         if new and (self.mode == "r+" or self._region):
@@ -175,13 +175,13 @@ class SaltpanStore(WritableCFDataStore):
         self._visible |= _as_read(self._inherited)
 
     def _without_context(
-        self, dataset: xr.Dataset, below: _Variables, labels: Labels
+        self, dataset: xr.Dataset, below: _Variables, labels: Labels, encoding: Mapping[Any, Any]
     ) -> xr.Dataset:
         self._check_counts(dataset)
         self._coords = self._find_labels(dataset)
         self._read_inherited(dataset)
         self._region = self._find_region(dataset)
-        dataset = dataset.assign(self._decoded_bounds(dataset))
+        dataset = dataset.assign(self._fitted_bounds(dataset, encoding))
         context = self._check_context(dataset, below, labels)
         self._context = {name: dataset.variables[name] for name in context}
         if any(name in dataset.coords and name not in dataset.dims for name in context):
@@ -205,7 +205,10 @@ class SaltpanStore(WritableCFDataStore):
         Some, such as a surface pressure, are fields as well. They may be overwritten as such, by a
         write that has nothing which names them.
         """
-        keys = ["coordinates"] if self._append_dim is None else _cf.NAMING_LABELS
+        spared = _cf.NAMING_FIELDS if self._append_dim is None else ()
+        keys = [key for key in _cf.NAMING_LABELS if key not in spared]
+        given = [_meaning.naming(each) for each in dataset.variables.values()]
+        given += [self._stored[name].attrs for name in dataset.variables.keys() & self._stored]
         stored = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
         # These say of themselves what they are, as stations' ids and a ragged array's counts do.
         own_keys = () if self._append_dim is None else ("cf_role", *_cf.HOLDING_POSITIONS)
@@ -213,7 +216,7 @@ class SaltpanStore(WritableCFDataStore):
             *dataset.coords,
             *(name for name, each in self._stored.items() if each.attrs.keys() & own_keys),
             *(name for each in stored for name in _cf.named(each, keys)),
-            *(name for it in dataset.variables.values() for name in _cf.named(_meaning.naming(it))),
+            *(name for each in given for name in _cf.named(each)),
         }
 
     def _naming_coordinates(self, dataset: xr.Dataset) -> xr.Dataset:
@@ -227,25 +230,26 @@ class SaltpanStore(WritableCFDataStore):
                     variable.encoding["coordinates"] = listed
         return dataset
 
-    def _decoded_bounds(self, dataset: xr.Dataset) -> dict[Any, xr.Variable]:
-        """The bounds of times that xarray leaves as counts from their own file's date.
-
-        Those are a climatology's, and those whose units name no date.
-        """
-        decoded = {}
-        for time in filter(is_time, dataset.variables.values()):
-            for name in (time.attrs.get("climatology"), time.attrs.get("bounds")):
-                if name not in self._visible or name not in dataset.variables:
-                    continue
-                raw = dataset.variables[name].copy(deep=False)
-                if raw.dtype.kind == "m" and "units" in time.encoding:
-                    raw = conventions.encode_cf_variable(raw, name=name)
-                    raw.attrs.pop("dtype", None)
-                if raw.dtype.kind in "iuf":
-                    raw.attrs = raw.attrs | _cf.units_and_calendar(raw.attrs, time.encoding)
-                    if " since " in str(raw.attrs.get("units")):
-                        decoded[name] = conventions.decode_cf_variable(name, raw)
-        return decoded
+    def _fitted_bounds(
+        self, dataset: xr.Dataset, encoding: Mapping[Hashable, Any]
+    ) -> dict[Any, xr.Variable]:
+        """The undecoded bounds of times, in a form that keeps their meaning once stored."""
+        fitted = {}
+        for time_name, name in _time_bounds.undecoded(dataset):
+            time, bounds = dataset.variables[time_name], dataset.variables[name]
+            if name in self._visible:
+                if (times := _time_bounds.decoded(name, bounds, time.encoding)) is not None:
+                    fitted[name] = times
+                continue
+            if time_name in self._visible:
+                raw = self._raw(time_name)
+            else:
+                asked = xr.Variable(
+                    time.dims, time.data, None, encoding.get(time_name, time.encoding)
+                )
+                raw = conventions.encode_cf_variable(asked, name=time_name)
+            fitted[name] = _time_bounds.recounted(name, bounds, time, raw.attrs)
+        return fitted
 
     def _find_region(self, dataset: xr.Dataset) -> dict[Hashable, slice]:
         asked = self._asked_region or {}
@@ -301,6 +305,7 @@ class SaltpanStore(WritableCFDataStore):
                     self._keep(name, variable, labels)
             else:
                 context += [name] * (self._is_outside(variable) and name in dataset.coords)
+                self._keep_hidden(str(name), variable, labels)
                 self._keep_indexes_of_group(dataset, str(name), variable, labels)
         return context
 
@@ -312,15 +317,32 @@ class SaltpanStore(WritableCFDataStore):
             _meaning.check_calendar(name, variable, self._raw(name))
         if not variable.ndim and "grid_mapping_name" in variable.attrs:
             return  # Its value means nothing.
-        raw = self._raw(name)[given.place.index].values
-        if not given.codec.matches(given.variable.values, raw):
-            raise ValueError(
-                f"{'coordinate' if is_label else 'variable'} {name!r} differs from the stored one, "
-                "in its values or its shape, and this write would not change it; reindex the "
-                f"dataset, or drop it{', or write it alone to relabel what is stored' * is_label}"
-            )
-        if is_label:
-            labels.keep(given.place, [np.asarray(raw, self._array(name).dtype)])
+
+        def compared() -> Iterator[Any]:
+            for piece in given.pieces():
+                raw = self._raw(name)[piece.place.index].values
+                if not piece.codec.matches(piece.variable.values, raw):
+                    advice = ", or write it alone to relabel what is stored" * is_label
+                    raise ValueError(
+                        f"{'coordinate' if is_label else 'variable'} {name!r} differs from the "
+                        "stored one, in its values or its shape, and this write would not change "
+                        f"it; reindex the dataset, or drop it{advice}"
+                    )
+                yield np.asarray(raw, self._array(name).dtype)
+
+        (labels if is_label else Labels()).keep(given.place, compared())
+
+    def _keep_hidden(self, name: str, variable: xr.Variable, labels: Labels) -> None:
+        """A new `group/lat` takes the place of the `lat` that the group's variables inherit."""
+        group, _, leaf = name.rpartition("/")
+        outer = _dataset.resolve(leaf, group, self._visible)
+        inside = (each for path, each in self._stored.items() if path.startswith(f"{group}/"))
+        if outer in self._visible and any(
+            outer in (*it.dims, *_cf.named(it.attrs)) for it in inside
+        ):
+            theirs = {str(dim).rpartition("/")[2]: dim for dim in self._raw(outer).dims}
+            dims = [theirs.get(str(dim).rpartition("/")[2], dim) for dim in variable.dims]
+            self._keep(outer, xr.Variable(dims, variable.data, variable.attrs), labels)
 
     def _check_meaning(self, name: Hashable, variable: xr.Variable, labels: Labels) -> None:
         """Raise unless it means what the stored one does. That must also stay so."""
@@ -370,7 +392,7 @@ class SaltpanStore(WritableCFDataStore):
             is_appended = self._append_dim in dataset[name].dims
             return None if is_appended else self._keep_or_fill(dataset, name)
         is_index, dims = name in dataset.indexes, {*dataset[name].dims} - self._corners(name)
-        given, stored = _having(dims, {**dataset.variables, **below}), _having(dims, self._stored)
+        given, stored = _having(dims, {**dataset.variables, **below}), self._labelled(dataset, name)
         if self._region and is_index:
             is_blank = self._is_unwritten(name, dataset[name].variable)
             return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
@@ -395,6 +417,24 @@ class SaltpanStore(WritableCFDataStore):
         self._stripes[name] = stripes
         return "replace" if is_blank else "keep"
 
+    def _labelled(self, dataset: xr.Dataset, name: Hashable) -> set[Hashable]:
+        """A label, and the stored variables that it labels.
+
+        A coordinate labels all that have its dimensions. A cell measure labels only those that name
+        it, and a formula's term those that have the formula's coordinate.
+        """
+        having = _having({*dataset[name].dims} - self._corners(name), self._stored)
+
+        def naming(*keys: str) -> set[Hashable]:
+            return {at for at, it in self._stored.items() if name in _cf.named(it.attrs, keys)}
+
+        is_coordinate = name in dataset.indexes or name in _cf.named(self.get_attrs())
+        others = {*_cf.NAMING_LABELS} - {*_cf.NAMING_FIELDS}
+        if is_coordinate or naming(*others) or not naming(*_cf.NAMING_FIELDS):
+            return having
+        levels = (_having({*self._stored[it].dims}, self._stored) for it in naming("formula_terms"))
+        return having & {name}.union(naming("cell_measures"), *levels)
+
     def _is_alone(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
         """Whether the write is meant to relabel.
 
@@ -411,7 +451,7 @@ class SaltpanStore(WritableCFDataStore):
             with contextlib.suppress(ValueError):  # `_keep` says what does not fit.
                 if self._given(name, dataset[name].variable).fills_gaps():
                     # Values that are stored already may belong to any labels.
-                    values = _having({*dataset[name].dims} - self._corners(name), self._stored)
+                    values = self._labelled(dataset, name)
                     if not any(self._array(it)._is_written(()) for it in values - self._coords):
                         return "fill"
         return "keep"

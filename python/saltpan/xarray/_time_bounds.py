@@ -1,0 +1,68 @@
+"""The bounds of times that xarray leaves as counts from their own file's date. No I/O.
+
+Those are a climatology's, and those whose units name no date.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from xarray import conventions
+
+from saltpan import _cf
+from saltpan.xarray._coding import is_time
+
+
+def undecoded(dataset: xr.Dataset) -> Iterator[tuple[Any, Any]]:
+    """The names of each decoded time that has such bounds, and of those."""
+    for time, variable in dataset.variables.items():
+        for name in _cf.named(variable.attrs, _cf.BOUNDS):
+            if (
+                name in dataset.variables
+                and dataset[name].dtype.kind in "iufm"
+                and is_time(variable)
+            ):
+                yield time, name
+
+
+def decoded(name: str, bounds: xr.Variable, coding: _cf.Attrs) -> xr.Variable | None:
+    """As times, given how their coordinate is encoded, unless neither names a date."""
+    raw = bounds.copy(deep=False)
+    if raw.dtype.kind == "m":
+        raw = conventions.encode_cf_variable(raw, name=name)
+        raw.attrs.pop("dtype", None)
+    raw.attrs = raw.attrs | _cf.units_and_calendar(raw.attrs, coding)
+    has_date = " since " in str(raw.attrs.get("units"))
+    return conventions.decode_cf_variable(name, raw) if has_date else None
+
+
+def recounted(name: str, bounds: xr.Variable, time: xr.Variable, coding: _cf.Attrs) -> xr.Variable:
+    """New bounds, such that they mean the same beside their time once that is encoded so."""
+    meant, read = decoded(name, bounds, time.encoding), decoded(name, bounds, coding)
+    if read is None or " since " in str(bounds.attrs.get("units")):
+        return bounds
+    if meant is None:
+        corners = [dim for dim in read.dims if dim not in time.dims]
+        edges, middle = (_counts(each, coding) for each in (read, time))
+        if ((edges > middle).all(corners) | (edges < middle).all(corners)).any():
+            raise ValueError(
+                f"{name!r} counts from a date that its time no longer has in its encoding; give it "
+                "`units` that name that date, such as 'days since 1900-01-01'"
+            )
+        return bounds
+    counts = _counts(meant, read.encoding)
+    if np.array_equal(counts.values, _counts(read, read.encoding).values, equal_nan=True):
+        return bounds
+    own = {key: counts.attrs[key] for key in {"units"} & {*bounds.attrs, *bounds.encoding}}
+    return xr.Variable(bounds.dims, counts.values, meant.attrs | own)
+
+
+def _counts(times: xr.Variable, coding: _cf.Attrs) -> xr.Variable:
+    encoding = _cf.units_and_calendar(coding, {}) | {"dtype": "f8"}
+    counts: xr.Variable = conventions.encode_cf_variable(
+        xr.Variable(times.dims, times.values, encoding=encoding)
+    )
+    return counts

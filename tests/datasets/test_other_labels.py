@@ -1,0 +1,126 @@
+"""Labels that are no plain coordinates: bounds, cell measures, and restored ones."""
+
+import contextlib
+
+import dask.array
+import numpy as np
+import pytest
+import xarray as xr
+
+from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
+from saltpan.xarray import _labels, write_dataset, write_datatree
+
+
+def opened(pool, **how):
+    return xr.load_dataset("d", engine="saltpan", pool=pool, **how)
+
+
+def restore(pool, folder, source):
+    if source == "backup":
+        back_up(pool, "d", folder / "b")
+        restore_backup(pool, folder / "b", overwrite=True)
+    elif source == "snapshot":
+        pool.create_snapshot("s")
+        restore_snapshot(pool, "s")
+
+
+@pytest.mark.parametrize("source", ["backup", "snapshot", "control"])
+def test_a_tile_relabels_no_restored_zeros(pool, tmp_path, source):
+    ice = xr.Dataset({"ice": (("time", "x"), np.zeros((2, 4), "i4"))}, {"hour": ("time", [1, 2])})
+    write_dataset(ice, "d", pool=pool)
+    restore(pool, tmp_path, source)
+    region = {"time": slice(0, 2), "x": slice(0, 2)}
+    tile = (ice.isel(region) + 5).assign_coords(hour=("time", [8, 9]))
+    with pytest.raises(ValueError, match="'hour' differs"):
+        write_dataset(tile, "d", pool=pool, region=region)
+
+
+@pytest.mark.parametrize("source", ["backup", "snapshot", "control"])
+def test_a_restored_template_is_filled_in(pool, tmp_path, source):
+    steps = xr.Dataset({"temp": (("time", "x"), np.ones((2, 3)))}, {"lat": ("x", [1.0, 2, 3])})
+    write_dataset(steps.isel(time=slice(0, 0)).chunk(), "d", pool=pool, template=True)
+    restore(pool, tmp_path, source)
+    write_dataset(steps, "d", pool=pool, append_dim="time")
+    xr.testing.assert_equal(opened(pool), steps)
+
+
+@pytest.mark.parametrize("lat", [[10.0, -10.0], [-10.0, 10.0]], ids=["reversed", "control"])
+def test_a_flat_name_hides_no_inherited_coordinate_with_other_labels(pool, lat):
+    temp = xr.Dataset({"temp": ("lat", [1.0, 2.0])}, {"lat": [-10.0, 10.0]})
+    write_datatree(xr.DataTree.from_dict({"/": temp[["lat"]], "fc": temp}), "d", pool=pool)
+    salt = xr.Dataset({"fc/salt": ("fc/lat", lat)}, {"fc/lat": lat})
+    with (
+        pytest.raises(ValueError, match="'lat' differs") if lat[0] > 0 else contextlib.nullcontext()
+    ):
+        write_dataset(salt, "d", mode="a", pool=pool)
+    stored = opened(pool)["fc/temp"]
+    assert stored[stored.dims[0]].values.tolist() == [-10, 10]
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("how", ["encoding", "dropped", "control"])
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+@pytest.mark.parametrize(("key", "attrs"), [("climatology", {}), ("bounds", {"units": "days"})])
+def test_new_bounds_follow_their_time_to_another_epoch(pool, key, attrs, calendar, how):
+    coding = {"units": "days since 1901-01-01", "calendar": calendar}
+    time, edges = ("time", [380.0], coding | {key: "edges"}), (("time", "nv"), [[365, 396]], attrs)
+    month = xr.decode_cf(xr.Dataset({"edges": edges}, {"time": time}))
+    if how == "dropped":
+        with pytest.raises(ValueError, match="'edges' counts from a date"):
+            write_dataset(month.drop_encoding(), "d", pool=pool)
+        return
+    encoding = {"time": coding | {"units": "days since 1902-01-01"}} if how == "encoding" else None
+    write_dataset(month, "d", encoding=encoding, pool=pool)
+    assert pool.open("d/edges")[0].tolist() == ([0, 31] if encoding else [365, 396])
+    assert pool.open("d/time")[0] == (15 if encoding else 380)
+
+
+@pytest.mark.parametrize(("key", "text"), [("bounds", "edge"), ("formula_terms", "a: edge")])
+def test_a_coordinate_that_has_lost_its_attributes_still_guards_what_they_name(pool, key, text):
+    def field(name, edges, attrs):
+        variables = {name: ("z", [1.0, 2.0]), "edge": ("z", edges)}
+        return xr.Dataset(variables, {"z": ("z", [5, 15], attrs)})
+
+    write_dataset(field("temp", [0, 10], {key: text}), "d", pool=pool)
+    with pytest.raises(ValueError, match="'edge' differs"):
+        write_dataset(field("salt", [4, 14], {}), "d", mode="a", pool=pool)
+    write_dataset(field("salt", [0, 10], {}), "d", mode="a", pool=pool)
+    assert pool.open("d/edge")[:].tolist() == [0, 10]
+
+
+def test_a_result_that_has_lost_its_packing_is_written_back(pool):
+    land = xr.Dataset(
+        {"lst": ("x", [290.0, np.nan], {"valid_range": np.array([7500, 65535], "u2")})}
+    )
+    packing = {"lst": {"dtype": "u2", "scale_factor": 0.02, "_FillValue": 0}}
+    write_dataset(land, "d", encoding=packing, pool=pool)
+    write_dataset(opened(pool).fillna(280.0), "d", mode="r+", pool=pool)
+    assert pool.open("d/lst")[:].tolist() == [14500, 14000]
+
+
+def sea():
+    values = dask.array.arange(1.0, 25, chunks=4).reshape(6, 4)
+    sea = xr.Dataset(dict.fromkeys(("thetao", "so", "volcello", "uo"), (("time", "x"), values)))
+    sea.thetao.attrs["cell_measures"] = sea.so.attrs["cell_measures"] = "volume: volcello"
+    return sea
+
+
+@pytest.mark.parametrize("how", [{"mode": "r+"}, {"region": {"time": slice(6)}}], ids=str)
+def test_a_template_is_filled_by_variables_and_their_measure_is_never_gathered(
+    pool, monkeypatch, how
+):
+    def matches(codec, values, raw, real=_labels.Codec.matches):
+        sizes.append(values.size)
+        return real(codec, values, raw)
+
+    sizes = []
+    monkeypatch.setattr(_labels, "_COMPARED_BYTES", 64)
+    monkeypatch.setattr(_labels.Codec, "matches", matches)
+    write_dataset(sea(), "d", template=True, pool=pool)
+    for names in ["uo"], ["thetao", "volcello"], ["so", "volcello"]:
+        write_dataset(sea()[names], "d", pool=pool, **how)
+    other = sea()[["so"]].assign(volcello=sea().volcello.clip(max=23))
+    with pytest.raises(ValueError, match="'volcello' differs"):
+        write_dataset(other, "d", pool=pool, **how)
+    xr.testing.assert_equal(opened(pool), sea())
+    assert max(sizes) == 8
