@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
+import saltpan
 from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from saltpan.xarray import _labels, write_dataset, write_datatree
 
@@ -124,3 +125,51 @@ def test_a_template_is_filled_by_variables_and_their_measure_is_never_gathered(
         write_dataset(other, "d", pool=pool, **how)
     xr.testing.assert_equal(opened(pool), sea())
     assert max(sizes) == 8
+
+
+def on_a_mesh(name, number):
+    topology = {"cf_role": "mesh_topology", "node_coordinates": "label"}
+    values = ("face", [1.0], {"mesh": "mesh", "location": "face"})
+    return xr.Dataset({name: values, "mesh": ((), 0, topology), "label": ("node", [number])})
+
+
+def on_half_levels(name, number):
+    edges = (("lev", "nv"), [[0, 1]], {"formula_terms": "b: label"})
+    variables = {name: ("lev", [1.0]), "edges": edges, "label": (("lev", "nv"), [[0, number]])}
+    return xr.Dataset(variables, {"lev": ("lev", [0.5], {"bounds": "edges"})})
+
+
+def at_stations(name, number):
+    label = (("station", "letter"), np.array([["s", str(number)]], "S1"))
+    return xr.Dataset({name: ("station", [1.0])}, {"label": label})
+
+
+@pytest.mark.parametrize("make", [on_a_mesh, on_half_levels, at_stations])
+@pytest.mark.parametrize("name", ["salt", "temp"], ids=["another variable", "control"])
+def test_a_label_with_a_dimension_of_its_own_changes_only_with_its_values(pool, make, name):
+    write_dataset(make("temp", 1), "d", pool=pool)
+    refusal = pytest.raises(ValueError, match="'label' differs")
+    with refusal if name == "salt" else contextlib.nullcontext():
+        write_dataset(make(name, 2), "d", mode="a", pool=pool)
+    write_dataset(stored := make("salt", 1 if name == "salt" else 2), "d", mode="a", pool=pool)
+    assert pool.open("d/label")[:].tolist() == stored.label.values.tolist()
+
+
+@pytest.mark.parametrize("order", [[1, 0], [0, 1]], ids=["reversed", "control"])
+@pytest.mark.parametrize("delayed", ["region", "rewrite"])
+def test_a_subgroups_new_coordinate_relabels_no_delayed_values(pool, delayed, order):
+    lat = [-10.0, 10.0]
+    fc = xr.Dataset({"temp": (("time", "lat"), [lat, lat])}, {"lat": lat})
+    write_datatree(xr.DataTree.from_dict({"/": fc[["lat"]], "fc": fc}), "d", pool=pool)
+    refusal = pytest.raises(saltpan.Refused if delayed == "region" else ValueError)
+    with refusal if order[0] else contextlib.nullcontext():
+        if delayed == "region":
+            row, region = fc.isel(time=[0]).chunk(), {"time": slice(1)}
+            later = write_dataset(row, "d/fc", region=region, compute=False, pool=pool)
+            write_dataset(fc.isel(lat=order), "d/fc", mode="a", pool=pool)
+        else:
+            whole = fc.isel(lat=order).chunk()
+            later = write_dataset(whole, "d/fc", mode="a", compute=False, pool=pool)
+        later.compute()
+    temp = opened(pool)["fc/temp"]
+    assert (temp == temp[temp.dims[1]]).all()

@@ -146,7 +146,8 @@ class Relabelling:
     def _check_unsaved(self) -> None:
         """Labels that were not saved cannot be compared, so they must be older than the save."""
         name, problem = min(self._unsaved), "the save is another pool's or an older release's"
-        if (since := self._source.version) is not None:
+        # A copy of a pool has its id, but not its later versions.
+        if (since := self._source.version) is not None and since <= self._live.version:
             unchanged = Revision(self._pool)
             for each in map(self._live.arrays.__getitem__, sorted(self._unsaved)):
                 unchanged.expect(each.id, each.name, entry=since, overwrite=since, truncation=since)

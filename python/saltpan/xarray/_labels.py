@@ -16,6 +16,7 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from saltpan import _native
+from saltpan._dataset import lineage
 from saltpan._indexing import slabs
 from saltpan._meaning import Meaning
 from saltpan._revision import Revision
@@ -210,7 +211,7 @@ class Labels:
                 at for at, old in self.kept if at.has_changed() and digest(at.slabs()) != old
             ]
             changed += [it.place for it in self.filled if it.place.has_changed() and it.relabels()]
-            if changed:
+            if changed or any(self._is_hidden(place.array, name) for place, _ in self.kept):
                 raise _crossed(f"a coordinate of {name!r} has got other labels")
             for each in self.replaced:
                 if any(map(Place.is_written, each.stripes)) and each.relabels():
@@ -219,6 +220,20 @@ class Labels:
                 self._check_replaced(revision, pool, name)
         except NotFound as error:
             raise _crossed(f"a coordinate of {name!r} was moved or deleted") from error
+
+    def _is_hidden(self, label: Array, name: str) -> bool:
+        """Whether a subgroup that the write relies on has since got other labels of its own."""
+        home, _, leaf = label.name.rpartition("/")
+        groups = {name, *(each.name.rpartition("/")[0] for each in self.meanings.values())}
+        for group in {it for each in groups for it in lineage(each) if it.startswith(f"{home}/")}:
+            with contextlib.suppress(NotFound):
+                own = label.pool.open(f"{group}/{leaf}")
+                if own._id not in self.seen and (
+                    Meaning.of(label._describe()).change(Meaning.of(own._describe()))
+                    or len({digest(Place(it, (), 0).slabs()) for it in (own, label)}) > 1
+                ):
+                    return True
+        return False
 
     def _check_meanings(self, pool: Pool) -> None:
         """They are compared, so that a `chmod` or a new `history` since the plan is no obstacle."""

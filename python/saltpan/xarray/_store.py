@@ -301,7 +301,9 @@ class SaltpanStore(WritableCFDataStore):
                     self._keep(name, variable, labels)
             elif name in self._visible:
                 context += [name] * bool(self._region)
-                if not self._may_hide(dataset, below, name):
+                if self._may_hide(dataset, below, name):
+                    labels.replaced.append(self._given(name, variable))
+                else:
                     self._keep(name, variable, labels)
             else:
                 context += [name] * (self._is_outside(variable) and name in dataset.coords)
@@ -379,7 +381,10 @@ class SaltpanStore(WritableCFDataStore):
         return self._layout.bounded_by(stored) or self._inherited.bounded_by(stored)
 
     def _corners(self, name: Hashable) -> set[Hashable]:
-        """The dimension that bounds have, and that the values which they label lack."""
+        """The dimension that bounds or characters have, and the values which they label lack."""
+        if self._raw(name).dtype == "S1":
+            others = (each.dims for each in self._stored.values() if each.dtype != "S1")
+            return {*self._raw(name).dims[-1:]}.difference(*others)
         parent = self._bounded_by(name)
         return {*self._raw(name).dims} - {*self._raw(parent.path).dims} if parent else set()
 
@@ -392,7 +397,7 @@ class SaltpanStore(WritableCFDataStore):
             is_appended = self._append_dim in dataset[name].dims
             return None if is_appended else self._keep_or_fill(dataset, name)
         is_index, dims = name in dataset.indexes, {*dataset[name].dims} - self._corners(name)
-        given, stored = _having(dims, {**dataset.variables, **below}), self._labelled(dataset, name)
+        given, stored = {*dataset.variables, *below}, self._labelled(name)
         if self._region and is_index:
             is_blank = self._is_unwritten(name, dataset[name].variable)
             return "fill" if is_blank and not self._labels_any(name, stored - given) else "keep"
@@ -417,23 +422,25 @@ class SaltpanStore(WritableCFDataStore):
         self._stripes[name] = stripes
         return "replace" if is_blank else "keep"
 
-    def _labelled(self, dataset: xr.Dataset, name: Hashable) -> set[Hashable]:
+    def _labelled(self, name: Hashable) -> set[Hashable]:
         """A label, and the stored variables that it labels.
 
-        A coordinate labels all that have its dimensions. A cell measure labels only those that name
-        it, and a formula's term those that have the formula's coordinate.
+        A coordinate labels all that have its dimensions. Any label labels those that name it, and
+        all that those label.
         """
-        having = _having({*dataset[name].dims} - self._corners(name), self._stored)
-
-        def naming(*keys: str) -> set[Hashable]:
-            return {at for at, it in self._stored.items() if name in _cf.named(it.attrs, keys)}
-
-        is_coordinate = name in dataset.indexes or name in _cf.named(self.get_attrs())
-        others = {*_cf.NAMING_LABELS} - {*_cf.NAMING_FIELDS}
-        if is_coordinate or naming(*others) or not naming(*_cf.NAMING_FIELDS):
-            return having
-        levels = (_having({*self._stored[it].dims}, self._stored) for it in naming("formula_terms"))
-        return having & {name}.union(naming("cell_measures"), *levels)
+        namers: dict[Hashable, list[Hashable]] = {}
+        for at, each in self._stored.items():
+            for label in _cf.named(each.attrs):
+                namers.setdefault(label, []).append(at)
+        holders = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
+        listed = {it for attrs in holders for it in _cf.named(attrs, ["coordinates"])}
+        labelled, chain = set(), [name]
+        for each in chain:  # It grows.
+            chain += {*namers.get(each, ())} - {*chain}
+            dims = self._stored[each].dims
+            if each in (*listed, *dims) or (each == name and name not in namers):
+                labelled |= _having({*dims} - self._corners(each), self._stored)
+        return labelled.union(chain)
 
     def _is_alone(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
         """Whether the write is meant to relabel.
@@ -451,7 +458,7 @@ class SaltpanStore(WritableCFDataStore):
             with contextlib.suppress(ValueError):  # `_keep` says what does not fit.
                 if self._given(name, dataset[name].variable).fills_gaps():
                     # Values that are stored already may belong to any labels.
-                    values = self._labelled(dataset, name)
+                    values = self._labelled(name)
                     if not any(self._array(it)._is_written(()) for it in values - self._coords):
                         return "fill"
         return "keep"
