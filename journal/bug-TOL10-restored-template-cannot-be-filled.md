@@ -6,7 +6,7 @@
 
 **Cause.** Every restore marked all labels as written.
 
-**Fix.** A snapshot's reflink knows what was written, so nothing is marked. A backup lists the variables that were never written.
+**Fix.** A variable that was never written is not marked. A backup lists those. Marking nothing after a reflink failed, since that drops long runs of written zeros too.
 
 **Tests.** `tests/datasets/test_other_labels.py`: `a_restored_template_is_filled_in`.
 

@@ -1,6 +1,5 @@
 """Copying arrays and groups, at one version, into a new folder."""
 
-import contextlib
 import os
 import shutil
 from dataclasses import replace
@@ -9,8 +8,8 @@ from pathlib import Path
 
 from saltpan import _access, _crew, _native
 from saltpan.array import Array
-from saltpan.errors import Error, NotFound, RangeLost, Unavailable
-from saltpan.housekeeping import _copy_rights, _fair_backup, _manifest, _npy_files
+from saltpan.errors import NotFound, RangeLost, Unavailable
+from saltpan.housekeeping import _copy_rights, _fair_backup, _manifest, _npy_files, _written
 from saltpan.housekeeping._earlier_backup import EarlierBackup, last_change
 from saltpan.housekeeping._records import SavedArray, SavedGroup, groups_above, is_under
 from saltpan.housekeeping._rights import User
@@ -117,7 +116,7 @@ def back_up(
                 files,
                 [*left_out],
                 sorted(scratch),
-                [at for at in saved if _is_unwritten(fixed[at])],
+                [at for at in saved if _written.is_unwritten(fixed[at])],
             )
             _manifest.write(hidden, manifest)
             _crew.mark(hidden, command, fixed.version)
@@ -146,14 +145,6 @@ def _save(
         if fixed.name and array.name in fixed.pool._connection().purged_from(fixed.name):
             raise NotFound(_PURGED) from error
         raise
-
-
-def _is_unwritten(variable: Array) -> bool:
-    """The directory tells that from written zeros only for an array as it is now."""
-    if variable.dims is not None and not variable.written_bytes:
-        with contextlib.suppress(Error, IndexError, ValueError):
-            return not variable._is_written(())
-    return False
 
 
 def _readable(pool: Pool, name: str, closed: dict[str, bool]) -> Snapshot:

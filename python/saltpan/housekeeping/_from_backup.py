@@ -10,7 +10,7 @@ from typing import TypeVar
 from saltpan import _access
 from saltpan.array import Array
 from saltpan.errors import InDoubt, NotFound
-from saltpan.housekeeping import _manifest, _npy_files
+from saltpan.housekeeping import _manifest, _npy_files, _written
 from saltpan.housekeeping._group_records import Choice
 from saltpan.housekeeping._records import Access, Saved, SavedArray, accesses_to, is_under
 from saltpan.housekeeping._restore import Restore
@@ -95,10 +95,8 @@ class _FromBackup:
         self._is_of_another_pool = manifest.pool not in (None, pool.id)
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
-        # Loading passes over runs of the fill value, which writes must not take for placeholders.
-        if saved.dims is not None and all(saved.shape) and saved.name not in self._unwritten:
-            with copy.write().copying() as writer:
-                writer._opened().native.clear(0)
+        if saved.name not in self._unwritten:
+            _written.mark_written(saved, copy)
         stored = self._files[saved.name]
         with _npy_files.open_file(self._folder, stored.file, self._uid) as file:
             if (

@@ -10,6 +10,7 @@ from saltpan import _memory
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import PermissionDenied, RangeLost
+from saltpan.housekeeping import _written
 from saltpan.housekeeping._group_records import Choice
 from saltpan.housekeeping._records import (
     Access,
@@ -91,6 +92,8 @@ class _FromSnapshot:
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         old, pool = self._fixed[saved.name], self._pool
+        if not _written.is_unwritten(old):
+            _written.mark_written(saved, copy)
         try:
             _reflink(old, copy, range(old.size))
         except RangeLost as error:

@@ -45,7 +45,7 @@ CheckLabels = Callable[[Revision], None]
 
 _GONE = (
     "a variable of this delayed write was written or deleted meanwhile, or its chunks have "
-    "expired, so nothing was changed; compute it again"
+    "expired or are lost, so nothing was changed; compute it again"
 )
 
 
@@ -311,8 +311,11 @@ def _gather(variable: _Variable, arrays: Sequence[Array]) -> Array:
     ((most, _),) = Counter(arrays).most_common(1)
     blocks = np.ndindex(*(len(ends) - 1 for ends in variable.edges))
     for block, array in zip(blocks, arrays, strict=True):
+        index = variable.index_of(block)
+        # No lock ties a chunk to this write, so a rebuild of the directory may have lost it.
+        if all(each.start < each.stop for each in index) and not array._is_written(index):
+            raise Refused(_GONE)
         if array is not most:
-            index = variable.index_of(block)
             _assign(most, index, np.asarray(array[index]))
     return most
 

@@ -429,8 +429,8 @@ class SaltpanStore(WritableCFDataStore):
         all that those label.
         """
         namers: dict[Hashable, list[Hashable]] = {}
-        for at, each in self._stored.items():
-            for label in _cf.named(each.attrs):
+        for at, raw in self._stored.items():
+            for label in _cf.named(raw.attrs):
                 namers.setdefault(label, []).append(at)
         holders = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
         listed = {it for attrs in holders for it in _cf.named(attrs, ["coordinates"])}
