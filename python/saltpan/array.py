@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import math
 import operator
 import os
@@ -364,15 +363,8 @@ class Array(Node[_native.ArrayInfo]):
             try:
                 return self._assign(write, values)
             except Refused as error:
-                is_late = time.monotonic() - started > _REPEAT_WITHIN_S
-                if isinstance(error, NoSpace) or is_late or not self._was_resized_during(write):
+                if error.reason != "other_rows" or time.monotonic() - started > _REPEAT_WITHIN_S:
                     raise
-
-    def _was_resized_during(self, transaction: Transaction[Any]) -> bool:
-        if self.ndim and transaction.version is not None:
-            with contextlib.suppress(Error):
-                return self._has_changed(slice(0, 0), transaction.version)
-        return False
 
     def _assign(
         self, write: Transaction[Any], values: Any, once_locked: Callable[[], object] = lambda: None

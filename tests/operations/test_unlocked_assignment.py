@@ -9,7 +9,7 @@ import pytest
 import saltpan
 
 
-@pytest.mark.parametrize("case", ["assignment", "control"])
+@pytest.mark.parametrize("case", ["assignment", "beside an append", "control"])
 def test_a_write_whose_locks_are_broken_changes_nothing(stand_ins, pool, case):
     array, said = pool.create("a", 1 << 18, "i8"), []
 
@@ -20,6 +20,9 @@ def test_a_write_whose_locks_are_broken_changes_nothing(stand_ins, pool, case):
             if not said:
                 id = re.search(r"\d+\.\d+\.\d+", stand_ins.command("locks").stdout)[0]
                 said.append(stand_ins.command("unlock", id).stdout)
+                if case == "beside an append":
+                    with stand_ins.connect(1).open("a").append(1) as row:
+                        row[:] = 7
             return 1
 
     values = np.ones(len(array), object)
@@ -28,6 +31,8 @@ def test_a_write_whose_locks_are_broken_changes_nothing(stand_ins, pool, case):
         if case == "control":
             with array.write() as view:
                 view[:] = values
+        elif case == "beside an append":
+            array[0 : len(values)] = values
         else:
             array[:] = values
     (answer,) = said

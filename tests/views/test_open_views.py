@@ -432,7 +432,6 @@ def test_a_view_waits_about_a_minute_for_a_pool_that_has_stopped(start_pool):
     assert program.wait(100) == -signal.SIGBUS
 
 
-@pytest.mark.open_bug("K20", raises=(AssertionError, saltpan.Unavailable), shows="often")
 def test_a_copy_in_too_many_pieces_in_any_case_costs_a_paused_node_nothing(start_pool):
     """It is staged in several records. A release makes room for the next one, but not for all."""
     stand_ins = start_pool(5, memory="140MiB")

@@ -8,7 +8,7 @@ use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
-use saltpan_proto::{ArrayListing, Axis};
+use saltpan_proto::{ArrayListing, Reason};
 
 use crate::catalog::apply_umask;
 use crate::connection::{self, Connection};
@@ -305,9 +305,8 @@ impl Pool {
     /// Replaces a range in a transaction of its own. A small one usually takes one log entry.
     pub fn assign(&self, array: ArrayId, index: Index, bytes: &[u8]) -> Result<Committed> {
         let range = [(Declared { array, intent: Intent::Write(index) }, Hints::default())];
-        let attempt = |may_defer_lock, version: &mut Version| {
+        let attempt = |may_defer_lock| {
             let txn = self.begin(&range, BeginOptions { may_defer_lock, ..Default::default() })?;
-            *version = txn.version();
             let (given, len) = (bytes.len() as u64, BlockGrid::of(&txn.ranges()[0].selection).len);
             if given != len {
                 return Err(Error::BadIndex(format!(
@@ -317,20 +316,18 @@ impl Pool {
             txn.write_from(0, 0, bytes)?;
             txn.commit()
         };
-        let (started, mut version) = (Instant::now(), Version(0));
+        let started = Instant::now();
         let is_early = || started.elapsed() < REPEAT_WITHIN;
-        match attempt(true, &mut version) {
+        // An append refuses a write of `[-1]` or `[:]`, so that is repeated while the length changes.
+        let may_repeat = |error: &Error| error.reason() == Some(Reason::OtherRows) && is_early();
+        match attempt(true) {
             Err(Error::Refused(_) | Error::BadIndex(_)) if is_early() => {}
+            Err(error) if may_repeat(&error) => {}
             ended => return ended,
         }
-        // An append refuses a write of `[-1]` or `[:]`, so that is repeated while the length changes.
-        let was_resized = |since| {
-            let no_rows = Index(vec![Axis::range(0, 0)]);
-            self.wait_for_change(array, no_rows, since, Some(Duration::ZERO)).is_ok()
-        };
         loop {
-            match attempt(false, &mut version) {
-                Err(Error::Refused(_)) if is_early() && was_resized(version) => {}
+            match attempt(false) {
+                Err(error) if may_repeat(&error) => {}
                 ended => return ended,
             }
         }

@@ -1,6 +1,7 @@
 //! The state machine: its parts, and which module carries out each command.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use saltpan_proto::directory::{
     Applied, Command, Maintenance, Member, Membership, NodeState, Rules,
@@ -48,6 +49,9 @@ pub struct Directory {
     /// By which the next entry is decided.
     #[serde(skip)]
     pub(crate) rules: Rules,
+    /// The versions that a rebuild has skipped or left in doubt. Readers may have seen other bytes there.
+    #[serde(skip)]
+    pub(crate) uncertain_versions: Vec<Range<Version>>,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -157,6 +161,7 @@ impl Directory {
             purged: self.purged.clone(),
             overdrawn: self.overdrawn.clone(),
             rules: self.rules,
+            uncertain_versions: self.uncertain_versions.clone(),
             shortages: Vec::new(),
             unmet: None,
         })
@@ -201,11 +206,14 @@ impl Directory {
         );
         let budget = StepBudget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
         let is_users = publishes && !matches!(command, Command::Remap(_));
+        let stager =
+            if let Command::Stage(stage) = &command { Some(stage.commit.txn) } else { None };
         let applied = self.dispatch(command, &budget);
         let mut shortages = std::mem::take(&mut self.shortages);
         let waits =
             matches!(applied, Ok(Applied::Crowded | Applied::Busy | Applied::AwaitsCollection(_)));
         shortages.retain(|_| is_users && waits);
+        shortages.iter_mut().for_each(|it| it.stager = stager);
         self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = self.arrays.take_changed();

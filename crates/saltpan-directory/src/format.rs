@@ -6,10 +6,12 @@
 //! The log after a snapshot must replay to the outcomes that were confirmed. So whatever changes the
 //! effect, the answer or the cost of a command asks [`Directory::follows`] first.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use imbl::OrdSet;
-use saltpan_proto::ArrayId;
 use saltpan_proto::directory::Rules;
+use saltpan_proto::{ArrayId, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
 use crate::Directory;
@@ -24,6 +26,7 @@ struct Additions {
     successions: Successions,
     write_history: Option<WriteHistory>,
     released: OrdSet<ArrayId>,
+    uncertain_versions: Vec<Range<Version>>,
 }
 
 impl Default for Additions {
@@ -33,6 +36,7 @@ impl Default for Additions {
             successions: Successions::default(),
             write_history: None,
             released: OrdSet::new(),
+            uncertain_versions: Vec::new(),
         }
     }
 }
@@ -42,6 +46,7 @@ impl Additions {
         Self {
             rules: directory.rules,
             successions: directory.arrays.successions.clone(),
+            uncertain_versions: directory.uncertain_versions.clone(),
             released: directory.arrays.released.clone(),
             write_history: Some(directory.arrays.write_history.clone()),
         }
@@ -49,7 +54,8 @@ impl Additions {
 
     /// Completes a directory that has only its first part.
     fn add_to(self, mut directory: Directory) -> Directory {
-        let Self { rules, successions, write_history, released } = self;
+        let Self { rules, successions, write_history, released, uncertain_versions } = self;
+        directory.uncertain_versions = uncertain_versions;
         directory.arrays.released = released;
         directory.arrays.write_history =
             write_history.unwrap_or_else(|| WriteHistory::starting_after(directory.version));

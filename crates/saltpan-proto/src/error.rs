@@ -104,6 +104,8 @@ pub enum Reason {
     Forgotten,
     /// What a program had before its node's restart can never be given back.
     NotKept,
+    /// An array's length has changed, so an index that depends on it now means other rows.
+    OtherRows,
 }
 
 /// What has happened to something that a change relied on.
@@ -161,6 +163,7 @@ impl Reason {
             Self::TeamBroken => "team_broken",
             Self::NotRepeatable => "not_repeatable",
             Self::Starting => "starting",
+            Self::OtherRows => "other_rows",
             Self::Forgotten => "forgotten",
         }
     }
@@ -204,7 +207,7 @@ impl Error {
     pub fn without_reason(self) -> Self {
         let Self::Because { reason, message, .. } = self else { return self };
         match reason {
-            Reason::Conflict(_) | Reason::StageLost => Self::Refused(message),
+            Reason::Conflict(_) | Reason::StageLost | Reason::OtherRows => Self::Refused(message),
             Reason::StageGone
             | Reason::IsGroup
             | Reason::IsArray

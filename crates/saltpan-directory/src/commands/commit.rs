@@ -35,7 +35,9 @@ impl<'a> Writers<'a> {
 impl Directory {
     pub(crate) fn commit(&mut self, commit: Commit, budget: &StepBudget) -> Result<Attempt> {
         let mut arrays = commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
-        if arrays.any(Array::is_being_published) {
+        let mut appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
+        if arrays.any(Array::is_being_published) || appends.any(|it| self.is_length_held(it.array))
+        {
             return Ok(Attempt::Busy);
         } else if self.locks.get(commit.txn).is_some_and(|request| request.asked.batch.is_some()) {
             return Err(malformed("it is a part of a batch"));

@@ -64,7 +64,7 @@ impl Directory {
         let arrays = Vec::from_iter(names.into_iter().flat_map(|name| self.names().named(name)));
         let needs_merge = matches!(change, CatalogChange::Reflink { .. });
         let forgoes_release = self.arrays.kept_through.is_some() && self.follows_overdraft(&change);
-        if arrays.iter().any(|array| array.is_being_published()) {
+        if arrays.iter().any(|array| array.is_being_published() || self.is_length_held(array.id)) {
             return Ok(Applied::Busy);
         } else if let Some(array) = arrays.iter().find(|array| needs_merge && array.has_overlay()) {
             let (id, owner) = (array.id, array.access.owner);

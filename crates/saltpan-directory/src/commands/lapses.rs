@@ -66,7 +66,7 @@ impl Directory {
         let (entries, foreseen) =
             layer.entries_to_split(cutters, &StepBudget::of_steps(MERGE_STEPS));
         let needs = BTreeSet::from([Need::Split { uid, is_operator, level, entries, foreseen }]);
-        Some(Shortage { uid, needs }).filter(|it| self.shares().may_need_release(it))
+        Some(Shortage { uid, needs, stager: None }).filter(|it| self.shares().may_need_release(it))
     }
 
     /// Makes an attempt at a user's change, so as to learn all that it lacks. A check that a release
@@ -106,7 +106,7 @@ impl Directory {
     pub(crate) fn check_deferred(&mut self, user: &User) -> Result<()> {
         let unmet = self.unmet.as_ref().map(|it| it.needs().clone());
         let Some(needs) = unmet.filter(|it| !it.is_empty()) else { return Ok(()) };
-        self.shortages = vec![Shortage { uid: user.uid, needs }];
+        self.shortages = vec![Shortage { uid: user.uid, needs, stager: None }];
         Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))
     }
 

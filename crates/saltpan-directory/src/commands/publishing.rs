@@ -113,11 +113,16 @@ impl Directory {
         let Some(batch) = self.batches.get(txn).filter(|batch| batch.phase == Phase::Open) else {
             return Err(Error::Refused(format!("transaction {txn} is not an open batch")));
         };
+        // The batch that is being published may append, and get its version before this one.
+        let mut measured = batch.lengths.keys().filter_map(|&id| self.arrays.get(id));
+        if self.follows(Rules::Format9) && measured.any(Array::is_being_published) {
+            return Ok(Attempt::Busy);
+        }
         let mut growth = BTreeMap::new();
         for staging in &batch.staging {
             let target = self.not_gone(staging.target)?;
             budget.spend(2 * SERIES_STEPS + target.steps_to_open(&batch.user))?;
-            if target.is_being_published() {
+            if target.is_being_published() || (staging.appends && self.is_length_held(target.id)) {
                 return Ok(Attempt::Busy);
             }
             self.arrays.check_may_write(target, &batch.user)?;

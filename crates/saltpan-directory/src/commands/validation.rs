@@ -56,13 +56,20 @@ impl Directory {
                     SEVERAL_LENGTHS => "had another length for one part than for another".into(),
                     then => format!("has gone from {then} to {rows} rows"),
                 };
-                return Err(Error::Refused(format!(
+                return Err(Reason::OtherRows.error(format!(
                     "array {:?} {change}, so its range now means other rows; run it again, or give that range a start and a stop within the array",
                     self.arrays.name(array.id)
                 )));
             }
         }
         Ok(())
+    }
+
+    /// Whether a change of an array's length must wait. A batch's lengths are checked when it starts to be
+    /// published, and must hold until it has its version.
+    pub(crate) fn is_length_held(&self, array: ArrayId) -> bool {
+        let mut batches = self.batches.being_published().filter_map(|id| self.batches.get(id));
+        self.follows(Rules::Format9) && batches.any(|it| it.lengths.contains_key(&array))
     }
 
     /// A part comes after those that are staged, but its indexes count only the rows that are committed.

@@ -26,6 +26,8 @@ pub struct Replay {
 struct Certain {
     /// One at which the arrays were so, and that no snapshot has taken.
     version: Version,
+    /// That of its last entry.
+    last: Version,
     arrays: Arrays,
     outcomes: Outcomes,
     /// The batches that commit whatever the lost voters did.
@@ -65,6 +67,7 @@ impl Replay {
         let mut earlier = (0..=directory.version.0).rev().map(Version);
         let certain = Certain {
             version: earlier.find(|it| !taken.contains(it)).unwrap_or_default(),
+            last: directory.version,
             arrays: directory.arrays.clone(),
             outcomes: directory.outcomes.clone(),
             publishing: directory.batches.being_published().collect(),
@@ -120,6 +123,7 @@ impl Replay {
     /// The rebuilt directory, whose own entries start at `first`. Its version is that of the last.
     pub fn finish(mut self, first: Version) -> Directory {
         self.directory.advance(first);
+        self.directory.uncertain_versions.push(Version(self.certain.last.0 + 1)..first);
         while let Some(uid) = self.publishing_user() {
             self.log(Maintenance::FinishBatches { uid });
         }

@@ -10,7 +10,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
 use saltpan_proto::status::UserStatus;
-use saltpan_proto::{Error, Piece, Reason, Result, Series, Size, Source, User};
+use saltpan_proto::{Error, Piece, Reason, Result, Series, Size, Source, TxnId, User};
 
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
@@ -158,6 +158,22 @@ pub struct Shortage {
     pub(crate) uid: u32,
     /// It needs them all.
     pub(crate) needs: BTreeSet<Need>,
+    /// The transaction, if it was staging a record. It may have more to send.
+    pub(crate) stager: Option<TxnId>,
+}
+
+impl Shortage {
+    /// What its transaction lacks in all, if its later records have so many `entries`.
+    pub(crate) fn with_later_records(&self, entries: u64) -> Self {
+        let in_all = |&(mut need): &Need| {
+            if let Need::Memory { added_bytes, .. } = &mut need {
+                // A staged entry pays for its copy in the target too.
+                *added_bytes += 2 * entries * ENTRY_BYTES;
+            }
+            need
+        };
+        Self { needs: self.needs.iter().map(in_all).collect(), ..*self }
+    }
 }
 
 /// The parts of the directory that say what each user holds.

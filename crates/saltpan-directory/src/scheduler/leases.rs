@@ -11,7 +11,7 @@ use saltpan_proto::directory::{
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::safety::DrainWait;
-use saltpan_proto::{Garbage, Incarnation, NodeId, Version};
+use saltpan_proto::{Garbage, Incarnation, NodeId, TxnId, Version};
 
 use super::lapses::kept_for;
 use crate::Directory;
@@ -346,6 +346,12 @@ impl Leases {
     /// What the transactions need that are waiting for flash.
     pub fn flash_needs(&self) -> impl Iterator<Item = FlashNeed> {
         self.leases.values().filter_map(|lease| lease.report.as_ref()?.flash_need)
+    }
+
+    /// The map entries that a waiting transaction has yet to send, as its node last said.
+    pub fn unsent_entries(&self, txn: TxnId) -> u64 {
+        let mut all = self.report(txn.node).into_iter().flat_map(|it| &it.programs.unsent_entries);
+        all.find(|it| it.0 == txn).map_or(0, |it| it.1)
     }
 
     /// Every pin that has been reported, with its node and process.

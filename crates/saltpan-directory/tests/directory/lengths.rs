@@ -43,7 +43,7 @@ fn an_update_beside_an_append_is_refused() {
     let append = pool.append_record(array, 5);
     pool.must(Command::Commit(append));
 
-    assert!(matches!(pool.log(command), Err(Error::Refused(_))));
+    assert_eq!(pool.log(command).unwrap_err().reason(), Some(Reason::OtherRows));
 }
 
 #[test]
@@ -67,7 +67,27 @@ fn a_batch_is_refused_if_any_part_saw_another_length() {
             }
         }
         let published = pool.apply(Command::Publish { txn: batch });
-        let is_refused = matches!(published, Err(Error::Refused(_)));
+        let is_refused = published.as_ref().is_err_and(|it| it.reason() == Some(Reason::OtherRows));
         assert_eq!(is_refused, lengths != [10; 3], "{lengths:?}: {published:?}");
+    }
+}
+
+#[test]
+fn a_length_on_which_a_batch_depends_holds_until_the_batch_has_its_version() {
+    const PIECES: u64 = 10_000;
+    let mut pool = Pool::new(3);
+    let (log, field) = (pool.create(spec("log", &[10])), pool.create(spec("field", &[PIECES + 1])));
+    let batch = pool.open_batch(0);
+    pool.stage(batch, field, 0, 1, PIECES);
+    let txn = pool.lock_part(batch, 1, &[update(log, 9..10), update(field, PIECES..PIECES + 1)]);
+    let extent = pool.extent(txn, 1, 1, &[0, 1, 2]);
+    let lengths = vec![SeenLength { array: log, rows: 10, is_from_end: true }];
+    pool.must(stage_command(batch, Commit { lengths, ..pool.record(txn, field, PIECES, &extent) }));
+    let append = Command::Commit(pool.append_record(log, 1));
+
+    assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
+    assert_eq!(pool.log(append.clone()), Ok(Applied::Busy));
+    for command in [Command::Publish { txn: batch }, append] {
+        assert!(matches!(pool.must(command), Applied::Committed(_)));
     }
 }

@@ -50,6 +50,8 @@ pub(crate) struct Lease {
     pub new_pins: Notify,
     /// The transactions that have lately found no room, each with until when that counts.
     flash_needs: parking_lot::Mutex<BTreeMap<TxnId, (Duration, FlashNeed)>>,
+    /// See [`ProgramNeeds::unsent_entries`].
+    unsent_entries: parking_lot::Mutex<BTreeMap<TxnId, u64>>,
     /// Until when heartbeats come quickly, whatever the leader says.
     hurry_until: parking_lot::Mutex<Duration>,
 }
@@ -83,8 +85,17 @@ impl Lease {
         self.spare_directory_bytes.load(Ordering::Relaxed) / u64::from(writers)
     }
 
+    /// Notes what a commit has yet to send after the record that waits, so that the leader gives nothing
+    /// up for one that cannot fit.
+    pub fn note_unsent(&self, txn: TxnId, entries: u64) {
+        self.unsent_entries.lock().insert(txn, entries);
+    }
+
     pub fn program_needs(&self, are_reading: bool) -> ProgramNeeds {
+        let mut unsent = self.unsent_entries.lock();
+        unsent.retain(|txn, entries| *entries > 0 && self.writers.lock().contains(txn));
         ProgramNeeds {
+            unsent_entries: Vec::from_iter(unsent.clone()),
             are_reading,
             have_uncommitted_writes: self.has_handed_over_writes.load(Ordering::SeqCst),
             are_awaited: self.awaits_programs.load(Ordering::SeqCst),

@@ -380,6 +380,7 @@ async fn protect_and_publish(
             Ok(Ok(answer @ (Applied::Crowded | Applied::AwaitsCollection(_)))) => {
                 // The low watermark moves up, or it would hold up the collection that makes the room.
                 held.low_watermark = next_low_watermark;
+                txn.node.lease.note_unsent(txn.id, unsent.iter().map(entries_in).sum());
                 unsent.clear();
                 wait_for_room(txn, answer, stop_at).await?;
             }
@@ -388,6 +389,12 @@ async fn protect_and_publish(
             Err(silence) => return Err(Error::Refused(silence.why)),
         }
     }
+}
+
+/// About how many entries a record adds to its staging arrays.
+fn entries_in(command: &Command) -> u64 {
+    let Command::Stage(Stage { commit, .. }) = command else { return 0 };
+    commit.writes.iter().flat_map(ArrayWrite::sources).filter_map(|it| it.series()).count() as u64
 }
 
 /// The ranges that may share packs, each with its extents.
@@ -574,13 +581,16 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     Ok(Commit { txn: txn.id, user, writes, series, incarnations, lengths })
 }
 
-/// The lengths on which it depends. A `write` range that was only locked has touched no row.
+/// The lengths on which it depends. A `write` range that was only locked has touched no row. But one that
+/// has no rows at this length may have been stored to in vain.
 fn seen_lengths(txn: &Transaction, writes: &[ArrayWrite]) -> Vec<SeenLength> {
     let ranges = txn.ranges.iter().filter(|range| range.intent.writes());
     let seen = ranges.zip(writes).filter_map(|(range, write)| {
         let index = match &range.intent {
             Intent::Update(index) => index,
-            Intent::Write(index) if !write.is_empty() => index,
+            Intent::Write(index) if !write.is_empty() || range.opened.shape.first() == Some(&0) => {
+                index
+            }
             _ => return None,
         };
         SeenLength::of(write.array, &range.opened.array.spec.shape, index)

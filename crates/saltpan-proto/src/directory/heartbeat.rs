@@ -208,7 +208,7 @@ pub enum Rewrite {
     TilesIn(ExtentId),
 }
 
-/// What a node's programs need kept across a restart of its process.
+/// What a node's programs need of the leader, above all to be kept across a restart of its process.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramNeeds {
     /// Some are reading, or are about to. If the process exits, its versions are kept for a while.
@@ -219,4 +219,6 @@ pub struct ProgramNeeds {
     pub are_awaited: bool,
     /// The batches of earlier incarnations whose openers have returned.
     pub adopted_batches: Vec<crate::TxnId>,
+    /// The commits that wait for the directory's memory, each with the map entries in its later records.
+    pub unsent_entries: Vec<(crate::TxnId, u64)>,
 }
