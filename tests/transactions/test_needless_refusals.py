@@ -98,7 +98,8 @@ def test_tiles_over_strips_commit_or_get_no_space(start_pool, axis: int) -> None
 
 
 @pytest.mark.waits
-@pytest.mark.parametrize("case", ["restarted", "control"])
+@pytest.mark.open_bug("KN12", raises=pytest.fail.Exception, cases=["rotated"])
+@pytest.mark.parametrize("case", ["restarted", "rotated", "control"])
 def test_an_opener_that_waits_for_its_own_batch_gets_deadlock(
     start_pool, usual_restart_wait: None, case: str
 ) -> None:
@@ -117,7 +118,9 @@ def test_an_opener_that_waits_for_its_own_batch_gets_deadlock(
     """
     opener = stand_ins.start(1, code)
     opener.hear()
-    if case == "restarted":
+    if case == "rotated":
+        stand_ins.command("key", "rotate")
+    if case != "control":
         stand_ins.stop(1)
         stand_ins.up()
     opener.tell()
