@@ -1,4 +1,4 @@
-# CL73: the client's threads outlive `main`, and copy its thread-local variables (open)
+# CL73: the client's threads outlive `main`, and copy its thread-local variables (mostly fixed)
 
 **Found by** an independent tester of the fixes of CL68 and CL69.
 
@@ -10,3 +10,14 @@
 Giving back the copies means dropping pages inside the C library's own layout of a thread. A mistake in either would harm every program.
 
 **Tests.** `test_a_program_ends_with_its_last_thread` and `test_the_clients_threads_take_no_copies_of_thread_local_variables`, in `tests/views/test_thread_locals.py`, which are expected to fail.
+
+## Fixed since
+
+**Fix.** A key's destructor notices `pthread_exit` on the main thread, and starts a thread that calls `exit` once the kernel's count of threads equals the library's own (`client/last_thread.rs`).
+Each library thread drops the pages of zeros in its copy of the thread-local variables. That changes no byte, so it needs no knowledge of their layout.
+
+**Tests.** The two above, and `test_a_thread_that_outlives_main_keeps_the_program_alive`.
+
+**Cost.** A new library thread reads its copy once, if that has over 512 KiB.
+
+**What is left.** Only a thread can give its own key a value. So a main thread that never connects is not noticed, and the program does not end: the case `connected_elsewhere`. Polling in every process would cover that, and was not built.

@@ -1,4 +1,4 @@
-# CL75: each temporary that goes to a file takes a descriptor (open)
+# CL75: each temporary that goes to a file takes a descriptor
 
 **Found by** an independent tester of the fix of [CL70](bug-CL70-temporaries-on-full-flash.md).
 
@@ -12,3 +12,11 @@ An array of over 16 MiB has a view to itself. Smaller ones share views, but leav
 A mistake there would show one array's bytes in another, which is worse than this bug.
 
 **Test.** `test_more_temporaries_than_descriptors_are_read_back`, in `tests/transactions/test_write_path.py`, which is expected to fail.
+
+## Fixed since
+
+**Fix.** A pager's views share one file. A view reads only places that it has written itself, so reusing a place shows nobody another's bytes.
+
+**Tests.** The one above, and `views_that_share_a_file_see_only_their_own_bytes`.
+
+**Cost.** An error of that disk now fails every view that has bytes in the file.

@@ -9,3 +9,5 @@
 **Why it is open.** CL74's fix is kept, since without it idle workers stop all of their user's writers. To have both, forks must take stranded extents into files of their own. That was not built.
 
 **Test.** `test_a_child_outlives_a_time_of_full_flash`, in `tests/views/test_stranded_forks.py`, is expected to fail.
+
+**Since then** a child puts no new array in a view that it inherited, so its own arrays are safe (the case `own`). That costs it one more view. The inherited ones can still be lost.

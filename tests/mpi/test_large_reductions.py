@@ -29,8 +29,13 @@ int main(int argc, char **argv) {
 """
 
 
-@pytest.mark.parametrize("parts", [1, 75], ids=["whole", "control"])
-def test_a_reduction_may_exceed_memory(start_pool, public_dir, parts):
+@pytest.mark.open_bug("CNX10", cases=["not_preloaded"], shows="often")
+@pytest.mark.parametrize(
+    ("parts", "unset"),
+    [(1, []), (1, ["-u", "LD_PRELOAD"]), (75, [])],
+    ids=["whole", "not_preloaded", "control"],
+)
+def test_a_reduction_may_exceed_memory(start_pool, public_dir, parts, unset):
     stand_ins = start_pool(3)
     if "saltpan" not in stand_ins.run(0, "print(open('/proc/self/cgroup').read())"):
         pytest.skip("the kernel does not cap these stand-ins")
@@ -39,7 +44,8 @@ def test_a_reduction_may_exceed_memory(start_pool, public_dir, parts):
     flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
     subprocess.run([MPICH.cc, "job.c", *flags, "-o", "job"], cwd=public_dir, check=True)
     first, second = (
-        ["-n", "1", COMMAND, "exec", "--node", node, "--", "./job", str(parts)] for node in "01"
+        ["-n", "1", COMMAND, "exec", "--node", node, "--", "env", *unset, "./job", str(parts)]
+        for node in "01"
     )
     command = [MPICH.mpiexec, *first, ":", *second]
     job = subprocess.run(command, cwd=public_dir, env=stand_ins.env, capture_output=True, text=True)

@@ -140,10 +140,9 @@ def test_temporaries_that_no_flash_takes_are_read_back(start_pool, unprivileged,
     assert ends_within(program, 120) == "right"
 
 
-@pytest.mark.open_bug("CL75", raises=AssertionError)
 @pytest.mark.usefixtures("all_spilled")
 def test_more_temporaries_than_descriptors_are_read_back(start_pool, unprivileged):
-    """Each one that goes to a file takes a descriptor. The usual limit of 1024 only takes longer."""
+    """They share one file. The usual limit of 1024 only takes longer."""
     stand_ins = start_pool(1, "--flash", "40MiB", memory="256MiB")
     code = """
     import resource

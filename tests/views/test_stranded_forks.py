@@ -47,7 +47,7 @@ _PARENT = """
 
 
 @pytest.mark.usefixtures("all_spilled")
-@pytest.mark.open_bug("CL79", raises=AssertionError, shows="often")
+@pytest.mark.open_bug("CL79", cases=["inherited"], raises=AssertionError, shows="often")
 @pytest.mark.parametrize("touches", ["own", "inherited"])
 def test_a_child_outlives_a_time_of_full_flash(start_pool, unprivileged, touches):
     """The pool is empty by the time that it touches a new array of its own, or inherited ones."""

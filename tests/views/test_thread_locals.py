@@ -29,10 +29,16 @@ def _start_heat(stand_ins, dir, more):
     return subprocess.Popen(command, env=stand_ins.env, stdout=subprocess.PIPE, text=True)
 
 
-@pytest.mark.open_bug("CL73", raises=subprocess.TimeoutExpired)
-def test_a_program_ends_with_its_last_thread(stand_ins, tmp_path):
+@pytest.mark.open_bug("CL73", cases=["connected_elsewhere"], raises=subprocess.TimeoutExpired)
+@pytest.mark.parametrize(
+    "start",
+    ["work(words)", "pthread_create(&(pthread_t){0}, 0, work, words)"],
+    ids=["connected_in_main", "connected_elsewhere"],
+)
+def test_a_program_ends_with_its_last_thread(stand_ins, tmp_path, start):
     more = """#include <pthread.h>
-    int main(int n, char **words) { heat(n, words), fflush(stdout), pthread_exit(0); }"""
+    void *work(void *words) { heat(3, words), fflush(stdout); return 0; }
+    int main(int n, char **words) { START, pthread_exit(0); }""".replace("START", start)
     with _start_heat(stand_ins, tmp_path, more) as program:
         try:
             assert any("the plate holds 200.0" in line for line in program.stdout)
@@ -41,7 +47,21 @@ def test_a_program_ends_with_its_last_thread(stand_ins, tmp_path):
             program.kill()
 
 
-@pytest.mark.open_bug("CL73", raises=AssertionError)
+def test_a_thread_that_outlives_main_keeps_the_program_alive(stand_ins, tmp_path):
+    more = """#include <pthread.h>
+    #include <unistd.h>
+    void *later(void *words) { usleep(500000), heat(3, words); return 0; }
+    int main(int n, char **words) {
+        heat(n, words), pthread_create(&(pthread_t){0}, 0, later, words), pthread_exit(0);
+    }"""
+    with _start_heat(stand_ins, tmp_path, more) as program:
+        try:
+            assert program.communicate(timeout=60)[0].count("the plate holds 200.0") == 2
+            assert program.returncode == 0
+        finally:
+            program.kill()
+
+
 def test_the_clients_threads_take_no_copies_of_thread_local_variables(stand_ins, tmp_path):
     more = """__thread char work[10 << 20];
     int main(int n, char **words) {

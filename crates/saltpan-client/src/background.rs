@@ -14,9 +14,12 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
 use crate::per_process::PerProcess;
-use crate::{Result, system_error};
+use crate::{Result, last_thread, mapping, system_error};
 
 const STACK_BYTES: usize = 2 << 20;
+
+/// Zero until it has been looked up.
+static LEAST_STACK_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -31,6 +34,7 @@ pub(crate) fn spawn(
     kept: Vec<RawFd>,
     body: impl FnOnce() + Send + 'static,
 ) -> Result<()> {
+    last_thread::watch_main();
     let (proxy, (isolated, wait)) = (proxy()?, mpsc::sync_channel(1));
     start_thread(name, move || {
         keep_only(kept);
@@ -124,8 +128,9 @@ pub(crate) fn start_thread(name: &str, body: impl FnOnce() + Send + 'static) -> 
     let spawned = start_detached(Box::new(move || {
         // SAFETY: the call only reads the name.
         unsafe { libc::prctl(libc::PR_SET_NAME, name.as_ptr()) };
+        drop_blank_thread_locals();
         // The program's threads would wait for this one for ever.
-        if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(body)) {
+        if let Err(panic) = panic::catch_unwind(AssertUnwindSafe(|| last_thread::counted(body))) {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             let why = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no reason given");
             die(&format!("a background thread failed ({why}); please report this bug"));
@@ -165,17 +170,35 @@ fn start_detached(task: Task) -> io::Result<()> {
 fn least_stack(attributes: &libc::pthread_attr_t) -> usize {
     type Ask = unsafe extern "C" fn(*const libc::pthread_attr_t) -> usize;
     // Looking it up takes the loader's lock, which a thread in a fault may hold.
-    static BYTES: AtomicUsize = AtomicUsize::new(0);
-    if BYTES.load(Relaxed) == 0 {
+    if LEAST_STACK_BYTES.load(Relaxed) == 0 {
         // SAFETY: the name ends in a zero, and a function of that name has this type.
         let bytes = unsafe {
             let found = libc::dlsym(libc::RTLD_DEFAULT, c"__pthread_get_minstack".as_ptr());
             let ask = std::mem::transmute::<*mut c_void, Option<Ask>>(found);
             ask.map_or(libc::PTHREAD_STACK_MIN, |ask| ask(attributes))
         };
-        BYTES.store(bytes, Relaxed);
+        LEAST_STACK_BYTES.store(bytes, Relaxed);
     }
-    BYTES.load(Relaxed)
+    LEAST_STACK_BYTES.load(Relaxed)
+}
+
+/// Frees a new thread's copy of the program's large thread-local variables, which the C library has cleared
+/// just above its stack. Only pages of zeros are dropped, so no byte changes. The margins leave out the room
+/// that is kept for libraries which other threads may be loading.
+fn drop_blank_thread_locals() {
+    const MARGIN_BYTES: usize = 256 << 10;
+    const PAGE: usize = saltpan_proto::PAGE_BYTES as usize;
+    let bytes = LEAST_STACK_BYTES.load(Relaxed).saturating_sub(2 * MARGIN_BYTES) / PAGE * PAGE;
+    let start = ((&raw const bytes).addr() + MARGIN_BYTES).next_multiple_of(PAGE);
+    // SAFETY: the pages lie in this thread's own mapping, and nothing else uses them.
+    unsafe {
+        let pages =
+            std::slice::from_raw_parts(mapping::pointer(start).cast::<[u8; PAGE]>(), bytes / PAGE);
+        for blank in pages.split(|page| *page != [0; PAGE]).filter(|it| !it.is_empty()) {
+            let blank = blank.as_ptr_range();
+            let _ = mapping::drop_pages(blank.start.addr()..blank.end.addr());
+        }
+    }
 }
 
 /// Prints an error. It avoids the lock on `stderr`, which a thread that is stopped in a fault may

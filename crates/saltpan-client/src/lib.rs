@@ -36,6 +36,7 @@ mod gather;
 mod identity;
 mod interposer;
 mod interrupt;
+mod last_thread;
 mod link;
 mod listing;
 mod locate;

@@ -2,19 +2,21 @@
 //!
 //! A load cannot raise an exception, and must not show other bytes than were stored. So a program
 //! whose transaction is doomed reaches its end call only if those bytes are kept somewhere, and
-//! its temporaries' too. The file has no name, and is gone with the view.
+//! its temporaries' too. A pager's views share one file, which has no name, and is gone with the last.
 
+use std::cell::RefCell;
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, Weak};
 
-use rangemap::RangeMap;
-use rustix::fs::{Advice, Mode, OFlags};
+use rangemap::{RangeMap, RangeSet};
+use rustix::fs::{Advice, FallocateFlags, Mode, OFlags};
 
-use crate::background;
+use crate::{background, lock};
 
 /// Unlike `/tmp`, it is on a disk nearly everywhere.
 const DEFAULT_FOLDER: &str = "/var/tmp";
@@ -22,22 +24,26 @@ const DEFAULT_FOLDER: &str = "/var/tmp";
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 /// The file's pages count as the program's memory, so they are dropped after this many bytes.
 const MOST_CACHED_BYTES: usize = 4 << 20;
-/// Or after this many, while all the program's files have twice as much. Each temporary has its own.
-const FEW_CACHED_BYTES: usize = 256 << 10;
 const RAMFS_MAGIC: u32 = 0x8584_58f6;
 
-static ALL_CACHED_BYTES: AtomicUsize = AtomicUsize::new(0);
-
+/// One view's part of the file.
 #[derive(Default)]
 pub(super) struct Overflow {
-    /// Made for the first write. `Some(None)` if that failed, or the disk has lost some of it.
-    file: Option<Option<File>>,
-    /// The offsets that it has, each with the number of its store.
+    /// Found for the first write. `Some(None)` if there is none to be had.
+    shared: Option<Option<Arc<Mutex<SharedFile>>>>,
+    /// The offsets that it has written, each with the number of its store. No others are ever read.
     stores: RangeMap<u64, u64>,
-    /// What to add to an offset, with wrapping, for its place in the file. The file has no holes.
+    /// What to add to an offset, with wrapping, for its place in the file.
     shifts: RangeMap<u64, u64>,
-    len: u64,
+}
+
+struct SharedFile {
+    file: File,
+    /// The places that views have.
+    taken: RangeSet<u64>,
     cached_bytes: usize,
+    /// The disk has lost some of it.
+    has_failed: bool,
 }
 
 impl Overflow {
@@ -47,63 +53,103 @@ impl Overflow {
 
     /// Keeps some bytes, except where a store with a higher `number` is kept. Says whether it could.
     pub(super) fn write(&mut self, number: u64, offset: u64, bytes: &[u8]) -> bool {
-        let Some(file) = self.file.get_or_insert_with(create) else { return false };
-        let offsets = offset..offset + bytes.len() as u64;
-        for gap in self.shifts.gaps(&offsets).collect::<Vec<_>>() {
-            if !has_room(file) {
-                return false;
-            }
-            self.shifts.insert(gap.clone(), self.len.wrapping_sub(gap.start));
-            self.len += gap.end - gap.start;
+        let Some(shared) = self.shared.get_or_insert_with(SharedFile::of_thread) else {
+            return false;
+        };
+        let (mut shared, offsets) = (lock(shared), offset..offset + bytes.len() as u64);
+        if shared.has_failed {
+            return false;
+        }
+        while let Some(gap) = { self.shifts.gaps(&offsets).next() } {
+            let Some(place) = shared.take(gap.end - gap.start) else { return false };
+            let placed = gap.start..gap.start + (place.end - place.start);
+            self.shifts.insert(placed, place.start.wrapping_sub(gap.start));
         }
         let older = self.stores.overlapping(&offsets).filter(|&(_, &kept)| kept < number);
         let older = older.map(|(run, _)| run.start.max(offset)..run.end.min(offsets.end));
         for run in older.chain(self.stores.gaps(&offsets)).collect::<Vec<_>>() {
-            let write = |(part, place): (Range<usize>, u64)| file.write_all_at(&bytes[part], place);
+            let write =
+                |(part, place): (Range<usize>, u64)| shared.file.write_all_at(&bytes[part], place);
             if places(&self.shifts, run.clone(), offset).try_for_each(write).is_err() {
                 return false;
             }
             self.stores.insert(run, number);
         }
-        self.limit_cache(bytes.len());
+        shared.limit_cache(bytes.len());
         true
     }
 
     /// Overwrites those of some bytes that it has.
     pub(super) fn read(&mut self, offset: u64, out: &mut [u8]) -> io::Result<()> {
-        let offsets = offset..offset + out.len() as u64;
+        let Some(Some(shared)) = &self.shared else { return Ok(()) };
+        let (mut shared, offsets) = (lock(shared), offset..offset + out.len() as u64);
         let mut read_bytes = 0;
         for (run, _) in self.stores.overlapping(&offsets) {
-            let Some(Some(file)) = &self.file else { return Err(rustix::io::Errno::IO.into()) };
+            if shared.has_failed {
+                return Err(rustix::io::Errno::IO.into());
+            }
             let run = run.start.max(offset)..run.end.min(offsets.end);
             for (part, place) in places(&self.shifts, run, offset) {
                 read_bytes += part.len();
-                file.read_exact_at(&mut out[part], place)?;
+                shared.file.read_exact_at(&mut out[part], place)?;
             }
         }
-        self.limit_cache(read_bytes);
+        shared.limit_cache(read_bytes);
         Ok(())
-    }
-
-    fn limit_cache(&mut self, more_bytes: usize) {
-        self.cached_bytes += more_bytes;
-        let all_bytes = ALL_CACHED_BYTES.fetch_add(more_bytes, Ordering::Relaxed) + more_bytes;
-        let is_crowded = all_bytes > 2 * MOST_CACHED_BYTES;
-        let most_bytes = if is_crowded { FEW_CACHED_BYTES } else { MOST_CACHED_BYTES };
-        if let Some(Some(file)) = &self.file
-            && self.cached_bytes >= most_bytes
-        {
-            ALL_CACHED_BYTES.fetch_sub(std::mem::take(&mut self.cached_bytes), Ordering::Relaxed);
-            if !write_back(file) {
-                self.file = Some(None);
-            }
-        }
     }
 }
 
 impl Drop for Overflow {
     fn drop(&mut self) {
-        ALL_CACHED_BYTES.fetch_sub(self.cached_bytes, Ordering::Relaxed);
+        let Some(Some(shared)) = &self.shared else { return };
+        for (run, &shift) in self.shifts.iter().filter(|_| Arc::strong_count(shared) > 1) {
+            lock(shared).free(run.start.wrapping_add(shift)..run.end.wrapping_add(shift));
+        }
+    }
+}
+
+impl SharedFile {
+    /// Each pager has a thread, and a table of descriptors, of its own.
+    fn of_thread() -> Option<Arc<Mutex<Self>>> {
+        thread_local! {
+            // Registering a destructor would call `malloc`, which a thread in a fault may have locked.
+            static CURRENT: ManuallyDrop<RefCell<Weak<Mutex<SharedFile>>>> =
+                const { ManuallyDrop::new(RefCell::new(Weak::new())) };
+        }
+        CURRENT.with(|it| it.borrow().upgrade()).filter(|it| !lock(it).has_failed).or_else(|| {
+            let new = Self {
+                file: create()?,
+                taken: RangeSet::new(),
+                cached_bytes: 0,
+                has_failed: false,
+            };
+            let new = Arc::new(Mutex::new(new));
+            CURRENT.with(|it| it.replace(Arc::downgrade(&new)));
+            Some(new)
+        })
+    }
+
+    /// The first free places, of which there may be fewer in a row than are asked for.
+    fn take(&mut self, bytes: u64) -> Option<Range<u64>> {
+        let free = self.taken.gaps(&(0..u64::MAX)).next().filter(|_| has_room(&self.file))?;
+        let place = free.start..free.end.min(free.start + bytes);
+        self.taken.insert(place.clone());
+        Some(place)
+    }
+
+    fn free(&mut self, place: Range<u64>) {
+        // Where the file system has no holes, the places still serve the next view.
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = rustix::fs::fallocate(&self.file, flags, place.start, place.end - place.start);
+        self.taken.remove(place);
+    }
+
+    fn limit_cache(&mut self, more_bytes: usize) {
+        self.cached_bytes += more_bytes;
+        if self.cached_bytes >= MOST_CACHED_BYTES {
+            self.cached_bytes = 0;
+            self.has_failed |= !write_back(&self.file);
+        }
     }
 }
 
@@ -165,6 +211,27 @@ mod tests {
         let mut bytes = [5; 7];
         overflow.read(start, &mut bytes).unwrap();
         assert_eq!(bytes, [5, 1, 7, 9, 9, 1, 5]);
+    }
+
+    #[test]
+    fn views_that_share_a_file_see_only_their_own_bytes() {
+        let mut views: [(Overflow, Vec<u8>); 5] = Default::default();
+        for step in 1..2000u64 {
+            let random = |bits: u32| (step.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> bits) as usize;
+            let (overflow, model) = &mut views[random(50) % 5];
+            if model.is_empty() || step % 13 == 0 {
+                (*overflow, *model) = (Overflow::default(), vec![0; 40_000]);
+            }
+            let (start, len) = (random(30) % 30_000, 1 + random(15) % 9000);
+            model[start..start + len].fill(step as u8 | 1);
+            assert!(overflow.write(step, start as u64, &model[start..start + len]));
+            for (overflow, model) in views.iter_mut().filter(|it| !it.1.is_empty()) {
+                let mut bytes = vec![0; model.len()];
+                overflow.read(0, &mut bytes).unwrap();
+                assert!(bytes == *model, "at step {step}");
+            }
+        }
+        assert!(lock(&SharedFile::of_thread().unwrap()).file.metadata().unwrap().len() <= 200_000);
     }
 
     #[test]

@@ -92,15 +92,19 @@ pub(super) fn free(address: usize) -> bool {
 
 impl Spills {
     /// Takes the first room for `bytes` in a shared view. Returns the start of it that is not zeros.
+    /// A forked child may lose what it inherited, so it puts nothing new there.
     fn carve(&mut self, bytes: usize) -> Option<Range<usize>> {
-        self.shared.iter_mut().filter(|shared| shared.view.is_sound()).find_map(|shared| {
-            let start = shared.free.iter().find(|free| free.len() >= bytes)?.start;
-            let (end, zeros_from) = (start + bytes, shared.zeros_from);
-            shared.free.remove(start..end);
-            shared.zeros_from = zeros_from.max(end);
-            self.allocations.insert(start, (bytes, shared.view.clone()));
-            Some(start..zeros_from.clamp(start, end))
-        })
+        self.shared
+            .iter_mut()
+            .filter(|shared| shared.view.is_sound() && !shared.view.is_inherited())
+            .find_map(|shared| {
+                let start = shared.free.iter().find(|free| free.len() >= bytes)?.start;
+                let (end, zeros_from) = (start + bytes, shared.zeros_from);
+                shared.free.remove(start..end);
+                shared.zeros_from = zeros_from.max(end);
+                self.allocations.insert(start, (bytes, shared.view.clone()));
+                Some(start..zeros_from.clamp(start, end))
+            })
     }
 }
 

@@ -156,7 +156,7 @@ impl View {
 
     /// Whether the program may store to it now.
     pub fn is_writable(&self) -> bool {
-        let is_own = self.0.opened.is_none() || self.0.opened_in == per_process::generation();
+        let is_own = self.0.opened.is_none() || !self.is_inherited();
         is_own && self.0.writable.load(Ordering::Relaxed)
     }
 
@@ -193,6 +193,10 @@ impl View {
     /// Whether it is paged by a node that is there, and has taken all its stores.
     pub(crate) fn is_sound(&self) -> bool {
         self.0.paged().is_some_and(Paged::is_sound)
+    }
+
+    pub(crate) fn is_inherited(&self) -> bool {
+        self.0.opened_in != per_process::generation()
     }
 
     pub(crate) fn is_paged(&self) -> bool {

@@ -1,0 +1,70 @@
+//! Ends a program whose `main` has called `pthread_exit`, once its last thread has ended.
+//!
+//! The C library would do that, but it counts the library's threads too, and some of those never end.
+
+use std::ffi::c_void;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use crate::per_process::PerProcess;
+use crate::{background, lock};
+
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// How many threads the library has, at least.
+fn own_threads() -> &'static Mutex<usize> {
+    static OF_PROCESS: PerProcess<Mutex<usize>> = PerProcess::new();
+    OF_PROCESS.get(|_| true, Mutex::default)
+}
+
+/// Runs the body of a library thread.
+pub(crate) fn counted(body: impl FnOnce()) {
+    *lock(own_threads()) += 1;
+    body();
+    *lock(own_threads()) -= 1;
+}
+
+/// On the main thread, has its `pthread_exit` noticed. Returning from `main` runs no key's destructor.
+pub(crate) fn watch_main() {
+    extern "C" fn at_pthread_exit(_: *mut c_void) {
+        let _ = background::spawn("saltpan-last", Vec::new(), await_last_thread);
+    }
+    static IS_WATCHED: PerProcess<()> = PerProcess::new();
+    if rustix::thread::gettid() == rustix::process::getpid() {
+        // SAFETY: the key is a new one, and its value is never used.
+        IS_WATCHED.get(
+            |_| true,
+            || unsafe {
+                let mut key = 0;
+                if libc::pthread_key_create(&mut key, Some(at_pthread_exit)) == 0 {
+                    libc::pthread_setspecific(key, std::ptr::dangling());
+                }
+            },
+        );
+    }
+}
+
+fn await_last_thread() {
+    while are_only_own_left() != Some(true) {
+        std::thread::sleep(LOOK_EVERY);
+    }
+    // The program's exit handlers need its descriptors, and may touch views.
+    // SAFETY: a zeroed signal set is empty, and no thread of the program's is left to call `exit` too.
+    let exit = || unsafe {
+        libc::pthread_sigmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut());
+        libc::exit(0)
+    };
+    background::with_program_descriptors(move || {
+        _ = background::start_thread("saltpan-exit", exit)
+    });
+}
+
+fn are_only_own_left() -> Option<bool> {
+    let own = lock(own_threads());
+    let stat = std::fs::read("/proc/self/stat").ok()?;
+    let after_name = stat.rsplit(|&byte| byte == b')').next()?;
+    let fields = Vec::from_iter(str::from_utf8(after_name).ok()?.split_whitespace());
+    // The main thread is counted until the process ends.
+    let (state, threads) = (*fields.first()?, fields.get(17)?.parse::<usize>().ok()?);
+    Some(state == "Z" && threads == *own + 1)
+}
