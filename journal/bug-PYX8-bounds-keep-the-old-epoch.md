@@ -10,4 +10,4 @@
 
 **Tests.** `tests/datasets/test_other_labels.py`: `new_bounds_follow_their_time_*`.
 
-**Cost.** Such bounds are loaded into memory.
+**Cost.** Converted bounds are stored as doubles.

@@ -14,7 +14,8 @@ from types import CodeType
 _INDEXING = ("BINARY_SUBSCR", "BINARY_SLICE", "BINARY_OP")
 _STORING = ("STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR")
 _LOOKING_UP = ("LOAD_METHOD", "LOAD_ATTR")
-_IN_PLACE_METHODS = ("fill", "partition", "put", "setfield", "sort")
+_IN_PLACE_METHODS = ("fill", "put", "setfield", "sort")
+"""Not `partition`, with which strings are split."""
 
 
 def check_copy_is_kept() -> None:

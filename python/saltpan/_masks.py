@@ -59,8 +59,11 @@ def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, 
 def _mark(dtype: np.dtype[Any], attrs: Mapping[str, Any]) -> Any:
     mark = attrs.get("_FillValue", missing_element(dtype, attrs))
     if mark is not None and dtype.kind in "iuf":
+        is_unsigned = dtype.kind == "i" and str(attrs.get("_Unsigned")).lower() == "true"
         try:
-            encode_element(mark, dtype)
+            is_large = is_unsigned and np.all(np.asarray(mark, float) > 0)
+            as_read = np.dtype(dtype.str.replace("i", "u")) if is_large else dtype
+            mark = np.frombuffer(encode_element(mark, as_read), dtype)[0]
         except ValueError:  # It was meant for another type, and a cast would make a number of it.
             mark = np.nan if dtype.kind == "f" else None
     elif dtype.kind == "b":

@@ -37,7 +37,8 @@ def at_most_once(pool: Client, id: str | None, *, is_part: bool = False) -> Iter
             raise NotRepeatable(
                 "Dask has run this task again, and its earlier run has sent an append or an update "
                 "that was not refused, so this one was not made; look at what is stored. A task "
-                "that only assigns or uses `write`, and a delayed `write_dataset`, can be run again"
+                "that only assigns or uses `write` can be run again, as can a delayed "
+                "`write_dataset` that the client has made"
             )
         yield
     except Error as error:

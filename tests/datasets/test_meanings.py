@@ -293,3 +293,10 @@ def test_a_fill_value_of_another_type_marks_no_masked_value(pool, fill, dtype, s
     with pytest.raises(ValueError, match="no mark") if stored is None else contextlib.nullcontext():
         array[:] = np.ma.masked_array([25, 0], [False, True]) > 20
     np.testing.assert_equal(array[:], [0, 0] if stored is None else [1, stored])
+
+
+@pytest.mark.parametrize("mark", [np.int8(-1), np.uint8(255)], ids=["control", "unsigned"])
+def test_masked_unsigned_bytes_get_their_mark(pool, mark):
+    flags = pool.create("flags", 2, "i1", attrs={"_FillValue": mark, "_Unsigned": "true"})
+    flags[:] = np.ma.array([1, 2], mask=[False, True])
+    assert flags[:].view("u1").tolist() == [1, 255]

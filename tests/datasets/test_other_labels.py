@@ -173,3 +173,92 @@ def test_a_subgroups_new_coordinate_relabels_no_delayed_values(pool, delayed, or
         later.compute()
     temp = opened(pool)["fc/temp"]
     assert (temp == temp[temp.dims[1]]).all()
+
+
+def ragged(name, ids, counts):
+    variables = {
+        "id": ("station", ids, {"cf_role": "timeseries_id"}),
+        "row_size": ("station", counts, {"sample_dimension": "obs"}),
+        name: ("obs", np.repeat(ids, counts)),
+    }
+    return xr.Dataset(variables)
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["control", "reversed"])
+def test_a_new_variable_keeps_the_counts(pool, order):
+    write_dataset(ragged("temp", [5, 6], [2, 3]), "d", pool=pool)
+    with contextlib.suppress(ValueError):
+        write_dataset(ragged("salt", [5, 6][::order], [2, 3][::order]), "d", mode="a", pool=pool)
+    owners = np.repeat(pool.open("d/id")[:], pool.open("d/row_size")[:])
+    assert owners.tolist() == pool.open("d/temp")[:].tolist()
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["control", "reversed"])
+def test_a_region_keeps_the_ids(pool, order):
+    ids = "station", [5, 6], {"cf_role": "timeseries_id"}
+    whole = xr.Dataset({"id": ids, "temp": (("time", "station"), [[5, 6], [5, 6]])})
+    write_dataset(whole, "d", pool=pool)
+    last = whole.isel(time=[1], station=slice(None, None, order))
+    with contextlib.suppress(ValueError):
+        write_dataset(last, "d", region={"time": slice(1, 2), "station": slice(2)}, pool=pool)
+    assert pool.open("d/id")[:].tolist() == pool.open("d/temp")[0].tolist()
+
+
+def mom():
+    days = 36500.0 + 30 * np.arange(3)
+    attrs = {"units": "days since 1900-01-01", "calendar": "noleap", "bounds": "time_bnds"}
+    bounds = ("time", "nv"), np.stack([days, days + 30], 1), {"units": "days"}
+    variables = {"temp": ("time", [1.0, 2, 3]), "time_bnds": bounds}
+    return xr.decode_cf(xr.Dataset(variables, {"time": ("time", days + 15, attrs)}))
+
+
+RESULTS = {
+    "control": lambda it: it,
+    "rolling": lambda it: it.rolling(time=3, center=True).mean(),
+    "square": lambda it: it**2,
+}
+
+
+@pytest.mark.parametrize("result", RESULTS)
+def test_bounds_that_are_no_times_are_stored_as_they_are(pool, result):
+    write_dataset(given := RESULTS[result](mom()), "d", pool=pool)
+    np.testing.assert_equal(pool.open("d/time_bnds")[:], given.time_bnds.values)
+
+
+@pytest.mark.parametrize("year", [1900, 2000], ids=["control", "recounted"])
+def test_missing_bounds_stay_missing(pool, year):
+    encoding = {"time": {"units": f"days since {year}-01-01"}}
+    write_dataset(mom().shift(time=1), "d", encoding=encoding, pool=pool)
+    assert np.isnan(pool.open("d/time_bnds")[0]).all()
+
+
+BOUNDED = xr.Dataset(
+    {"v": ("time", [7.0, 8]), "time_bnds": (("time", "nv"), [[0.0, 1], [1, 2]])},
+    {"time": ("time", [0.5, 1.5], {"bounds": "time_bnds"})},
+)
+
+
+@pytest.mark.parametrize("dropped", [[], ["time"]], ids=["control", "no_index"])
+def test_regions_fill_in_bounds(pool, dropped):
+    write_dataset(xr.zeros_like(BOUNDED.assign(v=BOUNDED.v.chunk())), "d", template=True, pool=pool)
+    for step in range(2):
+        region = {"time": slice(step, step + 1)}
+        write_dataset(BOUNDED.isel(region).drop_vars(dropped), "d", region=region, pool=pool)
+    assert pool.open("d/time_bnds")[:].tolist() == [[0, 1], [1, 2]]
+
+
+WHOLE = xr.Dataset({"v": (("t", "x"), np.ones((4, 4)))}, {"lon": ("x", [10.0, 20, 30, 40])})
+
+
+@pytest.mark.open_bug("LBL6", raises=ValueError)
+@pytest.mark.parametrize("has_run", [False, True], ids=["control", "after_a_run"])
+def test_a_restored_template_takes_tiles(pool, has_run):
+    region = {"t": slice(2), "x": slice(2)}
+    template = WHOLE.chunk().assign_coords(lon=("x", np.zeros(4)))
+    write_dataset(template, "d", template=True, pool=pool)
+    pool.create_snapshot("blank", "d")
+    if has_run:
+        write_dataset(WHOLE.isel(region), "d", region=region, pool=pool)
+    restore_snapshot(pool, "blank")
+    write_dataset(WHOLE.isel(region), "d", region=region, pool=pool)
+    assert pool.open("d/lon")[:2].tolist() == [10, 20]

@@ -37,7 +37,17 @@ def in_another_task(pool):
         client.submit(append, pool, batch, pure=False).result()
 
 
+def in_a_subtask(pool):
+    with distributed.worker_client() as client:
+        client.submit(append, pool, pure=False).result()
+
+
+def delayed(pool):
+    write_dataset(ONE.chunk(), "d", append_dim="t", compute=False, pool=pool).compute()
+
+
 CHANGES = {
+    "delayed": delayed,
     "append": append,
     "update": update,
     "batch": in_a_batch,
@@ -134,3 +144,9 @@ def test_a_worker_that_dies_at_its_commit_leaves_the_rows_once(
         error = client.submit(append_and_die if place == "task" else in_a_thread).exception(120)
     assert isinstance(error, saltpan.NotRepeatable) if dies == "after the commit" else error is None
     assert array[:].tolist() == [1]
+
+
+@pytest.mark.open_bug("LBL2")
+def test_a_retry_does_not_repeat_the_append_of_its_subtask(pool, client, tmp_path):
+    client.submit(lambda: (in_a_subtask(pool), fail_once(tmp_path / "ran")), retries=1).exception()
+    assert total(pool) == 1

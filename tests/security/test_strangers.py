@@ -803,14 +803,15 @@ def test_a_stranger_who_makes_a_lost_stage_again_steers_no_restore(
     housekeeping.back_up(pool, "", tmp_path / "b")
     pool.open("d/v")[:], planted = 8, []
 
-    def lose_the_stage(nodes, copies):
-        [(_, copy)] = copies
+    def lose_the_stage(*args, build=housekeeping._hidden_tree.HiddenTree.build):
+        [copy] = (copies := build(*args)).values()
         pool.delete(home := "/".join(copy.name.split("/")[:2]), recursive=True)
         with be(STRANGER) as theirs:
             stack.enter_context(_locks.holding(theirs, theirs.create_group(home)._describe(), None))
             planted.append(theirs.create(copy.name, 1))
+        return copies
 
-    monkeypatch.setattr(housekeeping._labels, "write_zeros", lose_the_stage)
+    monkeypatch.setattr(housekeeping._hidden_tree.HiddenTree, "build", lose_the_stage)
     calls = {
         "snapshot": lambda: housekeeping.restore_snapshot(pool, "s"),
         "backup": lambda: housekeeping.restore_backup(pool, tmp_path / "b", overwrite=True),
@@ -823,7 +824,7 @@ def test_a_stranger_who_makes_a_lost_stage_again_steers_no_restore(
 
 @pytest.mark.parametrize(
     ("module", "step", "error"),
-    [("_labels", "write_zeros", saltpan.AlreadyExists), ("_restore", "_commit", saltpan.Refused)],
+    [("_written", "is_unwritten", saltpan.AlreadyExists), ("_restore", "_commit", saltpan.Refused)],
 )
 def test_a_stranger_who_takes_the_new_name_meanwhile_gets_no_restore(
     be, pool, monkeypatch, module, step, error

@@ -59,3 +59,16 @@ def test_it_is_refused_however_often_it_runs(pool):
     for _ in range(100):
         with pytest.raises(TypeError, match="would be lost"):
             array[0][1] = 5
+
+
+@pytest.mark.parametrize("way", ["control", "element", "bytes"])
+def test_a_stored_text_can_be_split(pool, way):
+    names = pool.create("names", 1, "S8")
+    names[0] = b"NO-Oslo"
+    if way == "control":
+        country = names[0].split(b"-")[0]
+    elif way == "element":
+        country = names[0].partition(b"-")[0]
+    else:
+        country = names[:1].tobytes().partition(b"-")[0]
+    assert country == b"NO"

@@ -18,6 +18,7 @@ import xarray as xr
 
 from saltpan import _locks
 from saltpan._failover import outliving_its_node
+from saltpan._reruns import at_most_once
 from saltpan._revision import Gate, Revision
 from saltpan.errors import Conflict
 from saltpan.pool import Pool
@@ -156,7 +157,9 @@ def write_dataset(
             given, encoding = _detached(given), copy.deepcopy(encoding)
             ends = plan().ends()  # Raises now what can be known now.
             _stragglers.check_not_repeated(connection, stragglers, lambda: ends, labels)
-            own = _stragglers.Own((connection.id, name), turn.receipt.name, ends, labels)
+            # A task that is run again would make another delayed write, with another receipt.
+            with at_most_once(connection, None):
+                own = _stragglers.Own((connection.id, name), turn.receipt.name, ends, labels)
             inputs = _computation.Inputs(it.data for it in given.variables.values() if it.chunks)
             return turn.delay(partial(append_once, turn, own, inputs))
     elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:

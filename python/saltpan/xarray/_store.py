@@ -211,7 +211,7 @@ class SaltpanStore(WritableCFDataStore):
         given += [self._stored[name].attrs for name in dataset.variables.keys() & self._stored]
         stored = [self.get_attrs(), *(each.attrs for each in self._stored.values())]
         # These say of themselves what they are, as stations' ids and a ragged array's counts do.
-        own_keys = () if self._append_dim is None else ("cf_role", *_cf.HOLDING_POSITIONS)
+        own_keys = ("cf_role", *_cf.HOLDING_POSITIONS)
         return {
             *dataset.coords,
             *(name for name, each in self._stored.items() if each.attrs.keys() & own_keys),
@@ -440,7 +440,14 @@ class SaltpanStore(WritableCFDataStore):
             dims = self._stored[each].dims
             if each in (*listed, *dims) or (each == name and name not in namers):
                 labelled |= _having({*dims} - self._corners(each), self._stored)
-        return labelled.union(chain)
+        # In a ragged array, what labels an instance labels its samples.
+        for at, raw in self._stored.items():
+            for dim in _cf.named(raw.attrs, ["sample_dimension"]) if at in labelled else ():
+                labelled |= _having({dim}, self._stored)
+            if {*_cf.named(raw.attrs, ["instance_dimension"])} & {*self._stored[name].dims}:
+                labelled |= _having({*raw.dims}, self._stored)
+        indexes = {at for at, raw in self._stored.items() if raw.dims == (at,) and at != name}
+        return labelled.union(chain) - indexes
 
     def _is_alone(self, dataset: xr.Dataset, below: _Variables, name: Hashable) -> bool:
         """Whether the write is meant to relabel.

@@ -30,34 +30,46 @@ def undecoded(dataset: xr.Dataset) -> Iterator[tuple[Any, Any]]:
 
 def decoded(name: str, bounds: xr.Variable, coding: _cf.Attrs) -> xr.Variable | None:
     """As times, given how their coordinate is encoded, unless neither names a date."""
-    raw = bounds.copy(deep=False)
-    if raw.dtype.kind == "m":
-        raw = conventions.encode_cf_variable(raw, name=name)
-        raw.attrs.pop("dtype", None)
+    raw = _as_numbers(name, bounds)
     raw.attrs = raw.attrs | _cf.units_and_calendar(raw.attrs, coding)
     has_date = " since " in str(raw.attrs.get("units"))
     return conventions.decode_cf_variable(name, raw) if has_date else None
 
 
 def recounted(name: str, bounds: xr.Variable, time: xr.Variable, coding: _cf.Attrs) -> xr.Variable:
-    """New bounds, such that they mean the same beside their time once that is encoded so."""
-    meant, read = decoded(name, bounds, time.encoding), decoded(name, bounds, coding)
-    if read is None or " since " in str(bounds.attrs.get("units")):
+    """New bounds, such that they mean the same beside their time once that is encoded so.
+
+    Only the counts 0 and 1 are decoded, since model calendars have no missing time.
+    """
+    raw = _as_numbers(name, bounds)
+    probe = xr.Variable("count", [0.0, 1.0], _cf.units_and_calendar(raw.attrs, {}))
+    meant, read = decoded(name, probe, time.encoding), decoded(name, probe, coding)
+    if read is None or " since " in str(raw.attrs.get("units")):
         return bounds
     if meant is None:
-        corners = [dim for dim in read.dims if dim not in time.dims]
-        edges, middle = (_counts(each, coding) for each in (read, time))
-        if ((edges > middle).all(corners) | (edges < middle).all(corners)).any():
+        corners = [dim for dim in raw.dims if dim not in time.dims]
+        middle = _counts(time, read.encoding)
+        if ((raw > middle).all(corners) | (raw < middle).all(corners)).any():
             raise ValueError(
                 f"{name!r} counts from a date that its time no longer has in its encoding; give it "
                 "`units` that name that date, such as 'days since 1900-01-01'"
             )
         return bounds
-    counts = _counts(meant, read.encoding)
-    if np.array_equal(counts.values, _counts(read, read.encoding).values, equal_nan=True):
+    zero, one = _counts(meant, read.encoding).values
+    if (zero, one) == (0, 1):
         return bounds
-    own = {key: counts.attrs[key] for key in {"units"} & {*bounds.attrs, *bounds.encoding}}
-    return xr.Variable(bounds.dims, counts.values, meant.attrs | own)
+    # A ratio of the two steps is exact, where `one - zero` would have lost digits.
+    step = np.diff(meant.values)[0] / np.diff(read.values)[0]
+    units = {"units": read.encoding["units"]} if "units" in raw.attrs else {}
+    return xr.Variable(raw.dims, zero + step * raw.data.astype(float), raw.attrs | units)
+
+
+def _as_numbers(name: str, bounds: xr.Variable) -> xr.Variable:
+    raw = bounds.copy(deep=False)
+    if raw.dtype.kind == "m":
+        raw = conventions.encode_cf_variable(raw, name=name)
+        raw.attrs.pop("dtype", None)
+    return raw
 
 
 def _counts(times: xr.Variable, coding: _cf.Attrs) -> xr.Variable:
