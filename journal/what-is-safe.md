@@ -16,8 +16,12 @@ It is part of the status, and not a query of its own, so that it is of the same 
 | Log whether each node has programs | Exact under any leader, but it adds log entries to the first and last transaction of every node. |
 | **Go by its last heartbeat, and else by the lapse on record** | Chosen. It needs no new stored state. |
 
-A leader that never heard the node waits if it fell silent during its drain. If it was down before the operator asked, that leader retires it at once:
-draining a node that is down is how an operator says that it is dead. So does a leader that knows the process to have ended, since that node is switched off already.
+A leader that never heard the node waits if it fell silent during its drain, or if that leader ended its lease.
+No leader waits for a process that is known to have ended before it heard of the drain, since that node is switched off already.
+
+One case is left open, as OPS12: the lease ended under an earlier leader, and the drain was asked for after that. The node is then retired at once.
+The lapse on record says neither whether it had programs nor whether its process ended, so waiting would hold up every retirement in the five minutes after an election.
+Logging both with the lapse would close it.
 
 ## Votes
 

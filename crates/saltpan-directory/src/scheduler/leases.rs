@@ -250,7 +250,9 @@ impl Leases {
                 // Its process had ended, so it was switched off already.
                 _ if is_retired && self.exits.contains_key(&node) => false,
                 Some(last) => now < last.programs_return_by,
-                None => !is_retired && record.lapse.is_some_and(|it| it.keeps_versions),
+                // It went down under an earlier leader, and the operator has given it up since.
+                None if is_retired && self.full_term(node).is_none() => false,
+                None => record.lapse.is_some_and(|it| it.keeps_versions),
             };
             holds_kept_writes = !is_retired && self.may_hold_kept_writes(node, None, directory);
         }

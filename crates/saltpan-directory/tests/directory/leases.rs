@@ -226,6 +226,35 @@ fn a_new_leader_waits_for_the_programs_of_a_node_that_fell_silent_during_its_dra
     assert_eq!(leader.pool.state(4), NodeState::Drained);
 }
 
+/// Node 4 falls silent with a reader, and the lead changes after `silent_ms`.
+fn check_retirement_waits_under_a_new_leader(silent_ms: u64) {
+    let mut leader = Leader::new(Pool::new(5));
+    leader.programs.are_reading = true;
+    leader.run_ms(500);
+    leader.silent.insert(4);
+    leader.run_ms(silent_ms);
+    let mut leader = Leader::new(leader.pool);
+    leader.silent.insert(4);
+    leader.run_ms(5000);
+    leader.pool.drain(4).unwrap();
+    leader.run_ms(280_000);
+    assert_eq!(leader.pool.state(4), NodeState::Down, "it was retired under its reader");
+    leader.run_ms(25_000);
+    assert_eq!(leader.pool.state(4), NodeState::Drained);
+}
+
+#[test]
+fn the_retirement_of_a_leader_that_fell_silent_waits_for_its_programs() {
+    check_retirement_waits_under_a_new_leader(0);
+}
+
+// Known issue OPS12.
+#[test]
+#[should_panic(expected = "it was retired under its reader")]
+fn so_does_that_of_a_node_whose_lease_an_earlier_leader_ended() {
+    check_retirement_waits_under_a_new_leader(5000);
+}
+
 #[test]
 fn a_drain_needs_an_operator_and_room() {
     let mut pool = Pool::new(4);
