@@ -19,7 +19,7 @@ It is part of the status, and not a query of its own, so that it is of the same 
 A leader that never heard the node waits if it fell silent during its drain, or if that leader ended its lease.
 No leader waits for a process that is known to have ended before it heard of the drain, since that node is switched off already.
 
-One case is left open, as OPS12: the lease ended under an earlier leader, and the drain was asked for after that. The node is then retired at once.
+One case is left open, as OPS13: the lease ended under an earlier leader, and the drain was asked for after that. The node is then retired at once.
 The lapse on record says neither whether it had programs nor whether its process ended, so waiting would hold up every retirement in the five minutes after an election.
 Logging both with the lapse would close it.
 

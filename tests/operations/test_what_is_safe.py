@@ -159,6 +159,7 @@ def test_a_prepared_node_keeps_a_vote_that_nobody_can_take(start_pool) -> None:
 def test_a_dead_voter_is_retired_although_nobody_can_take_its_vote(start_pool) -> None:
     stand_ins = start_pool(5)
     stand_ins.kill(4)
+    wait_until(lambda: stand_ins.counters("state")[4] == "down", "its lease to end")
     stand_ins.command("drain", "--no-wait", 4)
     wait_until(lambda: stand_ins.counters("state")[4] == "drained", "the drain to end")
 

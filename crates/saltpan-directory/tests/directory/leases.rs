@@ -248,9 +248,8 @@ fn the_retirement_of_a_leader_that_fell_silent_waits_for_its_programs() {
     check_retirement_waits_under_a_new_leader(0);
 }
 
-// Known issue OPS12.
 #[test]
-#[should_panic(expected = "it was retired under its reader")]
+#[should_panic(expected = "it was retired under its reader")] // Known issue OPS13.
 fn so_does_that_of_a_node_whose_lease_an_earlier_leader_ended() {
     check_retirement_waits_under_a_new_leader(5000);
 }
