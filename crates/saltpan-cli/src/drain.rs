@@ -209,7 +209,8 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
         }
         // These end with a program, or when the leader gives a silent node up.
         (_, Some(wait)) => (report.describe_wait(id, wait), true),
-        (NodeState::Drained, None) if !node.voter => match report.unsettled_votes() {
+        // Its successor must know of its vote. How the votes are spread no longer depends on this node.
+        (NodeState::Drained, None) if !node.voter => match report.awaited_votes() {
             Some(why) => (why, has_moved),
             None => return Ok(Progress::Done),
         },

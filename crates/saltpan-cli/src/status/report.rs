@@ -252,18 +252,33 @@ impl Report {
         self.nodes.iter().filter(|node| node.voter).count()
     }
 
-    /// What is wrong with the votes, until every node that the leader wants as a voter says that it is one.
+    /// The nodes in service that the leader wants as voters.
+    fn wanted_voters(&self) -> impl Iterator<Item = &Node> {
+        let wanted = self.directory.iter().flat_map(|it| &it.safety.wanted_voters);
+        wanted.filter_map(|&id| self.node(id)).filter(|node| node.state == NodeState::Up)
+    }
+
+    /// Says so if fewer voters answer than waiting can bring. A node with a failed drive may never vote.
+    pub fn awaited_votes(&self) -> Option<String> {
+        let is_able = |it: &&Node| it.voter || it.counter("flash_drives_failed") == 0;
+        self.voters_short_of(self.wanted_voters().filter(is_able).count())
+    }
+
+    fn voters_short_of(&self, wanted: usize) -> Option<String> {
+        (self.voters() < wanted).then(|| format!("{} of {wanted} voters answer", self.voters()))
+    }
+
+    /// What is wrong with the votes, until every node that the leader wants as a voter says that it is
+    /// one. No vote is on its way to a node with a failed drive, which is a problem of its own.
     pub fn unsettled_votes(&self) -> Option<String> {
-        let safety = &self.directory.as_ref()?.safety;
-        let wanted = safety.wanted_voters.iter().filter_map(|&id| self.node(id));
-        let wanted = Vec::from_iter(wanted.filter(|node| node.state == NodeState::Up));
-        let missing = wanted.iter().filter(|it| !(it.voter && safety.voters.contains(&it.id)));
+        let voters = &self.directory.as_ref()?.safety.voters;
+        let missing = self.wanted_voters().filter(|it| {
+            !(it.voter && voters.contains(&it.id)) && it.counter("flash_drives_failed") == 0
+        });
         let missing = Vec::from_iter(missing.map(|node| node.id));
-        if self.voters() < wanted.len() {
-            return Some(format!("{} of {} voters answer", self.voters(), wanted.len()));
-        }
-        (!missing.is_empty())
-            .then(|| format!("votes are still moving to {}", list("node", &missing)))
+        self.voters_short_of(self.wanted_voters().count()).or_else(|| {
+            missing.first().map(|_| format!("votes are still moving to {}", list("node", &missing)))
+        })
     }
 }
 

@@ -236,7 +236,7 @@ fn check_retirement_waits_under_a_new_leader(silent_ms: u64) {
     let mut leader = Leader::new(leader.pool);
     leader.silent.insert(4);
     leader.run_ms(5000);
-    leader.pool.drain(4).unwrap();
+    leader.pool.drain(4).expect("four nodes are left");
     leader.run_ms(280_000);
     assert_eq!(leader.pool.state(4), NodeState::Down, "it was retired under its reader");
     leader.run_ms(25_000);
