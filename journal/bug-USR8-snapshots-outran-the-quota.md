@@ -6,8 +6,8 @@
 
 **Cause.** Only a collection charges for old versions, and it waits for every node with a lease.
 
-**Fix.** Before a user with a quota makes a snapshot, the directory counts what their earlier snapshots keep and have not been charged for (`Arrays::uncharged_bytes`). If that is too long for one log entry, the snapshot waits
-for a collection. Always waiting for one would have stalled each sweep for as long as the pause.
+**Fix.** Before a user with a quota makes a snapshot, the directory counts what their earlier snapshots keep and have not been charged for (`Arrays::uncharged_bytes`). If that may not fit, or is too long to count, the snapshot waits
+for a collection, which decides. Always waiting for one would have stalled each sweep for as long as the pause.
 
 **Tests.** `limits/test_limits_by_default.py::a_snapshot_after_each_sweep_does_not_outrun_the_quota`; `directory::shares::snapshots_pass_a_quota_by_one_version_at_most_although_nothing_is_collected`.
 

@@ -53,6 +53,25 @@ def test_a_snapshot_after_each_sweep_does_not_outrun_the_quota(
     assert 4 * (int(job.finish()) + 1) <= 3 * 8
 
 
+@pytest.mark.waits
+def test_rolling_snapshots_that_fit_the_quota_are_made(start_pool, second_user: int) -> None:
+    stand_ins = start_pool(3)
+    stand_ins.command("quota", second_user, "9MiB")
+    code = """
+        values = np.random.default_rng(0).random(4 << 17)
+        temp = pool.create("run/temp", len(values))
+        temp[:] = values
+        pool.create_snapshot("sweep-0", "run")
+        for sweep in range(1, 7):
+            temp[:] = values + sweep
+            pool.create_snapshot(f"sweep-{sweep}", "run")
+            time.sleep(2 * (sweep % 2))  # The older snapshot has now been charged for.
+            pool.delete_snapshot(f"sweep-{sweep - 1}")
+    """
+    stand_ins.run(0, code, uid=second_user)
+    assert len(stand_ins.connect().list_snapshots()) == 1
+
+
 @pytest.fixture
 def small_disk(
     second_user: int, public_dir: Path, monkeypatch: pytest.MonkeyPatch

@@ -283,6 +283,11 @@ impl Arrays {
         }
     }
 
+    /// Whether a user still pays for versions that their snapshots have let go.
+    pub fn has_let_go(&self, uid: u32) -> bool {
+        self.let_go.values().any(|&(_, payer)| payer == uid)
+    }
+
     /// What a user's snapshots are charged for the bytes of an array's old versions.
     pub fn snapshots_bytes(&self, id: ArrayId, uid: u32) -> u64 {
         let cost = self.charged.get(&id).and_then(|it| it.get(&(uid, Account::Snapshots)));

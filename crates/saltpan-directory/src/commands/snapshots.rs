@@ -86,8 +86,8 @@ impl Directory {
         Ok(self.add_part(unfinished, capture, part))
     }
 
-    /// Fails if a user's quota has no room for what their snapshots keep already. Only a collection
-    /// charges for that, and one silent node holds collections up.
+    /// Has a snapshot wait if its user's quota may have no room for what their others keep. Only a collection
+    /// charges for that, or ends the charge for a deleted one, and one silent node holds collections up.
     fn check_earlier_snapshots(&self, uid: u32) -> Result<Option<Attempt>> {
         if !self.membership().quotas.contains_key(&uid) {
             return Ok(None);
@@ -96,7 +96,9 @@ impl Directory {
             let why = "what this user's snapshots keep has yet to be counted; try again";
             return Ok(Some(Attempt::AwaitsCollection(Error::Unavailable(why.into()))));
         };
-        self.shares().check_quota(uid, 0, bytes).map(|()| None)
+        let is_unsettled = bytes > 0 || self.arrays.has_let_go(uid);
+        let refusal = self.shares().check_quota(uid, 0, bytes).err();
+        Ok(refusal.filter(|_| is_unsettled).map(Attempt::AwaitsCollection))
     }
 
     fn begin_snapshot(

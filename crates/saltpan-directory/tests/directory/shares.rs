@@ -240,10 +240,14 @@ fn snapshots_pass_a_quota_by_one_version_at_most_although_nothing_is_collected()
             }
             // No snapshot sees the first of these.
             (0..2).for_each(|_| _ = pool.write(array, 0..4 * MIB));
-            pool.catalog(1, snapshot(&number.to_string(), "a"))
+            let (txn, change) = (pool.txn(0), snapshot(&number.to_string(), "a"));
+            pool.log(Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(0) })
         };
         let answers = [0, 1, 2].map(sweep);
-        assert!(matches!(answers, [Ok(_), Ok(_), Err(Error::NoSpace(_))]), "{answers:?}");
+        assert_eq!(answers[..2], [Ok(Applied::Done), Ok(Applied::Done)]);
+        assert!(matches!(answers[2], Ok(Applied::AwaitsCollection(Error::NoSpace(_)))));
+        pool.collect(&[]);
+        assert!(matches!(pool.catalog(1, snapshot("2", "a")), Err(Error::NoSpace(_))));
     }
 }
 
