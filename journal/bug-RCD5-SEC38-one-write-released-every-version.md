@@ -9,7 +9,7 @@ if their own uncommitted shards from that node filled their quota.
 
 **Fix.**
 
-- The leader releases arrays, the largest first (`ReleaseArrays`). For a user's share it takes as many as end the shortage. A write that lacks flash rarely knows its need, so it gets at least half of what is kept, and more after 1.5 s if it still waits.
+- The leader releases arrays, the largest first (`ReleaseArrays`). For a user's share it takes as many as end the shortage, and at least half of what is kept: with less, a tester (a model) saw 84 small writes take 18 s in place of 4. A write that lacks flash rarely knows its need, so it gets at least half of what is kept, and more after 1.5 s if it still waits.
 - A silent node's shards count against no quota, so a quota causes no release.
 
 **What is left.** A write that needs the room still gets it, whoever was reading. If flash is short, the node's uncommitted shards all go with the first arrays, since the directory knows neither their sizes nor their users.

@@ -11,3 +11,5 @@
 **Test.** `transactions/test_lengths_in_batches.py::tiles_of_an_appended_step_are_stored_or_refused`.
 
 **Cost.** A transaction that writes something else beside such a range is now refused by an append to that array.
+
+**What is left.** A part that ends before the append is staged has an empty range by right, as a slice beyond the end has in NumPy, and raises nothing.
