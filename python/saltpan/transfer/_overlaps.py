@@ -94,7 +94,9 @@ def _is_settled(arrangement: Arrangement, comparison: _Comparison) -> bool:
         and one.checksums.get(path, False) == other.checksums.get(path)
     ):
         return True
-    if _is_one_series(arrangement, comparison) and not _rounded(arrangement, comparison):
+    if rounded := _rounded(arrangement, comparison):
+        return path in rounded
+    if _is_one_series(arrangement, comparison):
         return bool(rules.overlap)
     return path in rules.lossy
 
@@ -112,7 +114,8 @@ def _labels_what_stays(arrangement: Arrangement, comparison: _Comparison) -> boo
     """Whether it is a coordinate of the source that gives way, and some of that one's data stay."""
     sources, used = arrangement.sources, comparison.used.source
     forms, axes = sources[comparison.unused.source].forms, arrangement.axes
-    if not forms[comparison.path].is_coordinate:
+    labels = {path for path, it in forms.items() if it.is_coordinate or it.pointer}
+    if comparison.path not in labels:
         return False
 
     def is_replaced(path: str) -> bool:
@@ -124,7 +127,7 @@ def _labels_what_stays(arrangement: Arrangement, comparison: _Comparison) -> boo
         )
 
     labelled = (at for at, it in forms.items() if {*comparison.joined} <= {*it.dims})
-    return not all(forms[path].is_coordinate or is_replaced(path) for path in labelled)
+    return not all(path in labels or is_replaced(path) for path in labelled)
 
 
 def _rounded(arrangement: Arrangement, comparison: _Comparison) -> list[str]:

@@ -22,8 +22,8 @@ pub(crate) struct Successions {
     shared: OrdMap<Key, Shared>,
     /// What has replaced each form.
     heirs: Links,
-    /// The restored copy of each form whose array still existed at the restore.
-    copies: Links,
+    /// The form that each restored copy is to stand for, once that form's array has gone.
+    originals: Links,
 }
 
 /// What the forms of one array share.
@@ -68,7 +68,10 @@ impl Successions {
         }
         self.set_newest(ids[1], access);
         self.heirs.set(ids[0], ids[1]);
-        self.copies.redirect(ids[0], Some(ids[1]));
+        let inherited = self.originals.unset(ids[0]);
+        if let Some(original) = self.originals.target(ids[1]).or(inherited) {
+            self.originals.set(ids[1], original);
+        }
     }
 
     /// All the forms of an array, which may have only this one.
@@ -80,17 +83,18 @@ impl Successions {
         self.heirs.target(id)
     }
 
-    pub fn copy(&self, id: ArrayId) -> Option<ArrayId> {
-        self.copies.target(id)
+    pub fn copies(&self, id: ArrayId) -> impl Iterator<Item = ArrayId> {
+        self.originals.sources(id)
     }
 
     pub fn note_copy(&mut self, [source, copy]: [ArrayId; 2]) {
-        self.copies.set(source, copy);
+        self.originals.set(copy, source);
     }
 
     /// Takes a form, and those that it has replaced, from their array, and gives them to its copy.
     pub fn give_to_copy(&mut self, [source, copy]: [ArrayId; 2], access: Access) {
-        self.copies.unset(source);
+        self.originals.unset(copy);
+        self.originals.redirect(source, Some(copy));
         self.heirs.unset(source);
         let key = self.key_of(copy).unwrap_or_else(|| self.start(copy, access));
         let mut waiting = vec![source];
@@ -117,8 +121,8 @@ impl Successions {
     pub fn remove(&mut self, id: ArrayId, exists: impl Fn(ArrayId) -> bool) {
         let heir = self.heirs.unset(id);
         self.heirs.redirect(id, heir);
-        self.copies.unset(id);
-        self.copies.redirect(id, None);
+        self.originals.unset(id);
+        self.originals.redirect(id, None);
         self.leave(id, exists);
     }
 

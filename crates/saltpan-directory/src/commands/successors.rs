@@ -54,13 +54,17 @@ impl Directory {
         namesake: Option<ArrayId>,
     ) -> Vec<([ArrayId; 2], Access)> {
         let arrays = &self.arrays;
-        let with_copy = |form| {
-            let (old, copy) = (arrays.get(form)?, arrays.get(arrays.successions.copy(form)?)?);
+        let pair = |form, copy| {
+            let (old, copy) = (arrays.get(form)?, arrays.get(copy)?);
             let stands_for_it = arrays.tree.is_visible(copy.id)
                 && arrays.access_now(old).owner == copy.access.owner
                 && namesake
                     .is_none_or(|it| arrays.published_at(it) == arrays.published_at(copy.id));
             stands_for_it.then_some(([form, copy.id], copy.access))
+        };
+        let with_copy = |form| {
+            let pairs = arrays.successions.copies(form).filter_map(|copy| pair(form, copy));
+            pairs.max_by_key(|&([_, copy], _)| arrays.published_at(copy))
         };
         arrays.successions.forms_with(id).into_iter().filter_map(with_copy).collect()
     }
