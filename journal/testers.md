@@ -12,9 +12,20 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `1c72cde0` | Restarts of jobs | 20 | RUN | 0 | 4 | 0 | 0 | 4 | 5 | 3 |
 | `1c72cde0` | Labels and rights | 20 | DAT | 1 | 2 | 3 | 0 | 4 | 6 | 4 |
 | After `f7185a01` | The mount and pins | 25 | MNT | 0 | 2 | 0 | 0 | 4 | 4 | 2 |
+| `d461648c` | The core, by a recorded check | 60 | REC24 on | 1 | 4 | 0 | 0 | 1 | 2 | 5 |
+| `d461648c` | Python, xarray, imports and exports | 47 | PYX | 0 | 13 | 0 | 1 | 5 | 4 | 13 |
+| `d461648c` | Backups, restores, rights and upgrades | 52 | TOL | 4 | 3 | 5 | 0 | 5 | 2 | 13 |
+| `c0e21580` | The fixes of drains, quotas and waits | 30 | QRM | 0 | 0 | 0 | 0 | 3 | 2 | 1 |
+| `c0e21580` | The fixes of jobs and programs | 25 | LNC | 1 | 4 | 0 | 1 | 5 | 5 | 6 |
+| `c0e21580` | The fixes of datasets, imports and rights | 27 | LBL | 1 | 4 | 1 | 0 | 5 | 6 | 5 |
 
-The recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
+The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
 
-No tester has yet tried the fixes of the last five sets' finds, nor those of most ADM, CHK and CNX bugs. The fixes of doubts, deadlocks, STR4, DIR60, BAK7, KN4 and
-the identity of jobs were only read.
+The second had 13 runs, three users and 187 faults, among them dead and full drives, power cuts and an upgrade from a crashed `bfc7fe74`. It reached jobs, datasets, imports, the mount and backups,
+and showed only CHK4. Its tester's six finds came from reading. No record has reached MPI, or code after `d461648c`.
+
+At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, perhaps from outcomes that were never resolved, and was deleted. The whole run with that seed passed.
+
+No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNX2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
+Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.

@@ -20,6 +20,7 @@ _MAKE = """
                 part.create_dataset("v", data=np.ones(has), maxshape=(None,))
             source = h5py.VirtualSource(path, "v", (8,), maxshape=(None,))
             layout[rows, column] = source if kind == "whole" else source[rows]
+        layout[0:0, 0] = source[0:0]
         file.create_virtual_dataset("v", layout)
 """
 

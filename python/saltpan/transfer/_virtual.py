@@ -39,7 +39,7 @@ def problem(
         if depth > _DEEPEST or (dataset := file.dataset(name)) is None:
             return f"takes values from {name!r} of {str(path)!r}, which cannot be opened"
         shape = file.shape(dataset)
-        if any(file.selected(space, shape) < count for space, count in needs):
+        if any(file.selected(space, shape) < count for space, count in needs if count):
             return f"takes values from {name!r} of {str(path)!r}, which is too short"
         for raw, size in file.raw_files(dataset):
             if not raw.is_file() or raw.stat().st_size < size:
