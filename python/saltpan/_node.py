@@ -43,6 +43,8 @@ def _kept_elsewhere(version: int, place: int | None = None) -> Pin:
     """A copy of a pin, whose reads a job watches as it does the original's."""
     pin = Pin(version)
     pin.place = place
+    if place is not None:
+        _native.note_pin(version)
     return pin
 
 

@@ -123,6 +123,14 @@ def test_other_collective_calls_of_large_arrays_spill(start_pool, call: str) -> 
         assert job.finish().split() == ["True"] * 4
 
 
+@pytest.mark.open_bug("LNC8", shows="often")
+@pytest.mark.parametrize("kind", ["np.ma.masked_array", "np.asarray"], ids=["masked", "control"])
+def test_a_broadcast_of_any_large_value_spills(start_pool, kind: str) -> None:
+    code = f"team.broadcast(None if team.rank else {kind}(np.ones((135, 2**17))))"
+    with launched(start_pool(5), 4, python(code)) as job:
+        job.finish()
+
+
 def test_large_arrays_of_any_layout_arrive_whole(stand_ins, pool) -> None:
     code = """
         def arrays(rank):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from jobs.launching import launched, python
 from jobs.restarting import trials
 from jobs.test_variables import GROW, adding
 
@@ -25,6 +26,7 @@ rate, u = pool.open(name), pool.create(home + "/u", 2)
 WRITE = "rate[0] = 5"
 REPLACE = "pool.delete(name); pool.create(name, 2**18, dims=['x'])[:] = "
 DATASET = "xarray.open_dataset(home + '/in', engine='saltpan')"
+IF_THERE = "x = np.loadtxt({0}) if os.path.exists({0}) else 7"
 MANY = "list(map(rate.attrs.get, map(str, range(300))))\nfor step in team.once(): pass\n"
 
 
@@ -60,6 +62,9 @@ CHANGED = {
         "one of many",
         job("np.savetxt('rate', [2])", MANY + "x = np.loadtxt('rate')"),
     ),
+    "file that comes": ("/job", job("np.savetxt(home, [2])", IF_THERE.format("home"))),
+    "file that goes": ("/rate'", job("os.remove('rate')", IF_THERE.format("'rate'"))),
+    "mapped file": ("/rate'", job("np.savetxt('rate', [2])", "x = int(np.memmap('rate')[0])")),
     "file": ("/rate'", job("np.savetxt('rate', [2])", "x = np.loadtxt('rate')")),
 }
 SAME = {
@@ -95,6 +100,90 @@ def test_a_job_whose_inputs_are_the_same_is_carried_on(stand_ins, pool, case):
     [trial] = trials(stand_ins, SAME[case])
     assert trial.refusals() == []
     assert "cannot be restarted" not in trial.warnings
+
+
+@pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
+def test_a_snapshot_that_another_rank_took_is_an_input(stand_ins, pool, tmp_path, is_changed):
+    rate, mark = pool.create("rate", 1), tmp_path / "mark"
+    code = f"""
+        x = team.broadcast(None if team.rank else pool.snapshot("rate")["rate"])
+        for step in team.steps(2):
+            if step.number and not Path({str(mark)!r}).exists():
+                sys.exit(9)
+            team.rank and x[0]
+    """
+
+    def errors() -> str:
+        with launched(stand_ins, 2, python(code), "--name", f"given-{is_changed}") as job:
+            return job.communicate(timeout=120)[1]
+
+    assert "status 9" in errors()
+    mark.touch()
+    if is_changed:
+        rate[0] = 5
+    assert ("NotRepeatable" in errors()) == is_changed
+
+
+def test_a_file_that_one_rank_makes_repeatably_may_differ(stand_ins, pool, tmp_path):
+    code = f"""
+        stamp, mark = Path({str(tmp_path)!r}, "stamp"), Path({str(tmp_path)!r}, "mark")
+        with team.repeatable():
+            team.rank or stamp.write_text(str(time.time()))
+        team.barrier()
+        stamp.read_text()
+        for step in team.steps(2):
+            if step.number and not mark.exists():
+                sys.exit(9)
+    """
+    for status in 9, 0:
+        with launched(stand_ins, 2, python(code), "--name", "stamped") as job:
+            errors = job.communicate(timeout=120)[1]
+        assert job.returncode == status, errors
+        (tmp_path / "mark").touch()
+
+
+@pytest.mark.open_bug("LNC9")
+@pytest.mark.parametrize(
+    ("read", "use"),
+    [
+        ("x = dict(rate.attrs)", "x.get('new', 1)"),
+        ("x = pool.snapshot(name)[name]", "x.attrs.get('new', 1)"),
+        ("x = rate.attrs.get('new', 1)", "x"),
+    ],
+    ids=["copied", "snapshot", "control"],
+)
+def test_an_attribute_that_is_added_gives_no_mixed_answer(stand_ins, pool, read, use):
+    [trial] = trials(stand_ins, job("rate.attrs['new'] = 5", read, use))
+    trial._replace(endings=trial.endings[1:]).refusals()
+
+
+@pytest.mark.open_bug("LNC11")
+@pytest.mark.parametrize(
+    "change", ["pool.delete(name); pool.create(name, 2**18)", WRITE], ids=["unwritten", "control"]
+)
+def test_a_snapshots_array_is_the_same_at_its_first_read(stand_ins, pool, change):
+    program = job(change, "x = pool.snapshot(name)[name]", "(x[0] if step.number == 2 else 0)")
+    [trial] = trials(stand_ins, program)
+    trial._replace(endings=trial.endings[1:]).refusals()
+
+
+@pytest.mark.open_bug("LNC2")
+@pytest.mark.parametrize(
+    "where", ["if True", "for step in team.once()"], ids=["outside", "control"]
+)
+def test_a_file_that_libnetcdf_makes_anew_loses_no_step(stand_ins, pool, where):
+    program = f"""
+        import netCDF4
+        {where}:
+            with netCDF4.Dataset("out.nc", "w") as nc:
+                nc.days = 0
+        for step in team.steps(3):
+            moment()
+            with netCDF4.Dataset("out.nc", "a") as nc:
+                nc.days += 1
+        result(netCDF4.Dataset("out.nc").days)
+    """
+    trials(stand_ins, program)[0].refusals()
 
 
 @pytest.mark.open_bug("KN47")

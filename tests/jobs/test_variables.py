@@ -73,7 +73,12 @@ REFUSED = {
         "`given`",
         adding(OPENED, "given['v'].values[0] += 1", "given['v'].values[0]"),
     ),
-    "mapped file": ("`a`", adding("a = np.memmap('a', mode='w+', shape=1)", "a += 1", "int(a[0])")),
+    "mapped file": (
+        "`a`",
+        adding(
+            "with team.repeatable(): a = np.memmap('a', mode='w+', shape=1)", "a += 1", "int(a[0])"
+        ),
+    ),
     "first value": (
         "`n`",
         adding("team.state['n'] = 0; n = team.state['n']", "n = team.state['n'] = n + 1", "n"),
@@ -314,6 +319,51 @@ REFUSED = {
             "open('rows').read()",
         ),
     ),
+    "files removed one by one": (
+        "day",
+        loop(
+            "import glob\nfor f in glob.glob(home + 'day*'): os.remove(f)",
+            "np.save(f'{home}day{step.number}', 1)",
+            "len(glob.glob(home + 'day*'))",
+        ),
+    ),
+    "folder that others fill": (
+        "/day",
+        loop(
+            "import shutil; shutil.rmtree(home, True); os.mkdir(home)",
+            "os.system(f'touch {home}/day{step.number}')",
+            "len(os.listdir(home))",
+        ),
+    ),
+    "file moved aside": (
+        "/job",
+        loop(
+            "if os.path.exists(home): os.replace(home, 'old')",
+            "with open(home, 'a') as f: f.write('row')",
+            "open(home).read()",
+        ),
+    ),
+    "file loaded and saved": (
+        "n.npy",
+        loop("np.save('n', 0)", "np.save('n', np.load('n.npy') + 1)", "np.load('n.npy')"),
+    ),
+    "own marker": (
+        "if it is there",
+        adding(
+            "first = np.loadtxt(home) if os.path.exists(home) else 0.0",
+            "np.savetxt(home, [step.number + 1])",
+            "first",
+        ),
+    ),
+    "netCDF in memory": (
+        "`v`",
+        loop(
+            "import netCDF4; nc = netCDF4.Dataset('m', 'w', diskless=True)\n"
+            "nc.createDimension('t', 3); v = nc.createVariable('v', 'f8', 't')",
+            "v[step.number] = 1",
+            "v[:]",
+        ),
+    ),
     "key that goes": (
         "'x' with `in`",
         loop(
@@ -327,7 +377,8 @@ REFUSED = {
         adding("for step in team.once(): team.state['x'] = 1\nn = len(team.state)", "", "n"),
     ),
 }
-UNFORESEEN = ["deep name", "late import", "snapshot", "Zarr made anew"]
+UNFORESEEN = ["deep name", "late import", "snapshot", "Zarr made anew", "own marker"]
+UNFORESEEN += ["files removed one by one", "folder that others fill", "file moved aside"]
 
 # An undisturbed run cannot know that a restart will take another way.
 OTHER_LOOPS = {
@@ -499,6 +550,44 @@ CARRIED_ON = {
                 members[step.number]["days"] += settings["rate"]
         result(members)
         """,
+    **{
+        f"start time by {name}": "import functools\ndef run(n, started):\n"
+        " for step in team.steps(2): moment(); team.state[n] = time.time() > started\n"
+        f"{call}\nresult(team.state)"
+        for name, call in [
+            ("while", "n = 0\nwhile (n := n + 1) < 3: run(n, time.time())"),
+            ("table", "{'a': run}['a'](0, time.time())"),
+            ("partial", "go = functools.partial(run, 0, time.time()); go()"),
+        ]
+    },
+    "netCDF inputs with no path": adding(
+        "import netCDF4\nwith netCDF4.Dataset('f.nc', 'w', format='NETCDF3_CLASSIC') as d:\n"
+        " d.createDimension('t'); d.createVariable('v', 'f8', 't')[:] = [1]\n"
+        "given = [netCDF4.MFDataset(['f.nc']), netCDF4.Dataset('f.nc'),"
+        " netCDF4.Dataset('m', memory=open('f.nc', 'rb').read())]; os.chdir('/')",
+        "",
+        "sum(it['v'][0] for it in given)",
+    ),
+    "temporary folders": """
+        import tempfile
+        for year in range(2):
+            with tempfile.TemporaryDirectory(dir=".") as folder:
+                for step in team.steps(2):
+                    moment()
+                    np.save(folder + "/a", 1)
+        result(1)
+        """,
+    "status and settings": """
+        for year in range(2):
+            np.save("settings", year), np.save("status", 0)
+            for step in team.steps(2):
+                moment()
+                np.save("status", np.load("settings.npy"))
+        result(1)
+        """,
+    "stamp": adding(
+        ARRAYS + "with team.repeatable(): u.attrs['at'] = time.time()\nu.attrs['at']", "", "1"
+    ),
     "constant on the team": adding("team.rate = 2", "", "team.rate"),
     "handles of inputs": adding(
         FILES + "import zarr; nc, z = netCDF4.Dataset('1.nc'), zarr.ones(3)", "", "nc.n + z[0]"

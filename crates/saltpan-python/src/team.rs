@@ -203,6 +203,12 @@ pub fn note_input(what: &str, digest: u64) {
     team::note_input(what, digest);
 }
 
+/// The program has itself made such an input.
+#[pyfunction]
+pub fn note_own_input(what: &str) {
+    team::note_own_input(what);
+}
+
 /// A hash of contiguous bytes, which is the same in every process.
 #[pyfunction]
 pub fn hash_bytes(bytes: PyBuffer<u8>, seed: u64) -> PyResult<u64> {

@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 from saltpan._memory import process_limit_bytes
 from saltpan._native import hash_bytes
 from saltpan._node import Node, Pin
-from saltpan._restarts.files import is_open_only_to_read
+from saltpan._restarts.files import is_open_to_write
 from saltpan.transaction import Transaction
 
 UNKNOWN = -1
@@ -89,7 +89,7 @@ class Fingerprints:
     ) -> None:
         """`is_own` tells the program's modules from libraries. `in_state` is from `reach`."""
         self._is_own, self._in_state, self._skips_elements = is_own, in_state, skips_elements
-        self._is_only_read = functools.cache(is_open_only_to_read)
+        self._is_written = functools.cache(is_open_to_write)
         self._room_bytes = MAX_BYTES
         self._array_room_bytes = process_limit_bytes() // 4
         """More may have spilled, and would be read back from the pool at every step."""
@@ -235,23 +235,28 @@ class Fingerprints:
     def _open_file(self, handle: Any, library: str) -> Any:
         """Which part of which file it is. A crash may lose what has been written through it."""
         if library == "netCDF4":
-            group = handle.group() if hasattr(type(handle), "group") else handle
-            if not hasattr(type(group), "isopen"):
-                return None
-            root = group
-            while root.parent is not None:
-                root = root.parent
-            if not root.isopen():
-                return None
-            path, part = root.filepath(), (group.path, handle.name)
-        else:
-            file = getattr(getattr(handle, "_root", None), "_h5file", handle)
-            if not (hasattr(type(file), "file") and file):
-                return None
-            path, part = file.file.filename, handle.name
-        if not self._is_only_read(path):
+            return self._netcdf(handle)
+        part = getattr(getattr(handle, "_root", None), "_h5file", handle)
+        if not (hasattr(type(part), "file") and part):
+            return None
+        if part.file.mode != "r":
             raise _UnknownError
-        return path, part
+        return part.file.filename, handle.name
+
+    def _netcdf(self, handle: Any) -> Any:
+        if type(handle).__name__ == "MFDataset":
+            return list(map(str, handle._files))
+        group = root = handle.group() if hasattr(type(handle), "group") else handle
+        if not hasattr(type(group), "isopen"):
+            return None
+        while root.parent is not None:
+            root = root.parent
+        if not root.isopen():
+            return None
+        if is_written := self._is_written(root.filepath()):
+            raise _UnknownError
+        in_memory = group.variables.values() if is_written is None else ()
+        return root.filepath(), group.path, handle.name, self._each(it[...] for it in in_memory)
 
     def _zarr(self, value: Any) -> Any:
         """Where it is stored, and for a store in memory, all that it holds."""

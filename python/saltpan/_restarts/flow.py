@@ -5,6 +5,7 @@ does not know makes it find more reads, and never fewer.
 """
 
 import bisect
+import builtins
 import dis
 import functools
 import itertools
@@ -29,6 +30,7 @@ _COMPREHENSIONS = frozenset(["<listcomp>", "<setcomp>", "<dictcomp>", "<genexpr>
 _LOOKUPS = frozenset(["locals", "globals", "dir", "eval", "exec"])
 _OUTPUT = frozenset(["print", "debug", "info", "warning"])
 _HARMLESS = _OUTPUT | {"steps", "once", "barrier", "range"}
+_CONSUMERS = frozenset([*dir(builtins), "deque", "extend", "fromiter", "join", "reduce", "update"])
 _PLAIN_ITERABLES = _HARMLESS | {
     *("arange", "enumerate", "items", "keys", "len", "linspace", "list", "reversed", "sorted"),
     *("tqdm", "tuple", "values", "zip"),
@@ -111,6 +113,11 @@ class Flow:
     def is_for(self, at: int) -> bool:
         """Whether it takes a `for` statement's next item."""
         return self._all[at].opname == "FOR_ITER"
+
+    def may_iterate(self, at: int) -> bool:
+        """Whether it looks as if it ran through an iterator, and not as if it made one call."""
+        is_call = self._all[at].opname in _CALLS
+        return not is_call or self._callee(at) in _CONSUMERS
 
     def after(self, at: int, *, is_done: bool | None = None) -> tuple[int, ...]:
         """What may come next. For a `for`, `is_done` says whether its iterator has ended."""

@@ -33,6 +33,7 @@ _GENERATORS = "<random>"
 """That of the global random generators."""
 _SEVERAL = "several statements"
 
+_MAPPING_LIBRARIES = ("concurrent", "joblib", "multiprocessing", "numpy", "pandas", "xarray")
 _TUPLE_ITERATOR: type = type(iter(()))
 _STANDARD_LIBRARY = f"{sysconfig.get_path('stdlib')}/"
 _own_packages = {"__main__"}
@@ -92,6 +93,16 @@ class _Frame(NamedTuple):
         assert self.frame is not None
         given = inspect.getargs(self.frame.f_code)
         return tuple(filter(None, (*given.args, given.varargs, given.varkw)))
+
+    def is_mapped(self) -> bool:
+        """Whether the like of `map` has called it back, with one item of several."""
+        assert self.frame is not None
+        if (back := self.frame.f_back) is None:
+            return False
+        if not is_own(_module(back)):
+            return _module(back).partition(".")[0] in _MAPPING_LIBRARIES
+        caller = _Frame.of(back)
+        return caller.flow.is_for(caller.at) or caller.flow.may_iterate(caller.at)
 
     def is_called_back(self) -> bool:
         """Whether code that cannot be seen has called it, as `map` does, and may do so again."""
@@ -191,9 +202,10 @@ class Stack:
         is_in_while = False
         for scope, it in self._frames.items():
             targets = it.flow.loop_targets(it.at)
-            given = it.parameters() if is_in_while or scope in self._called_back else ()
+            is_mapped = scope in self._called_back and it.is_mapped()
+            given = it.parameters() if is_in_while or is_mapped else ()
             for name, value in it.variables().items() if given or targets else ():
-                if name in given or name in targets:
+                if name in targets or (name in given and (is_mapped or _is_name(value))):
                     yield (scope, name), value
             is_in_while = it.flow.may_recur(it.at) and not targets
 
@@ -203,9 +215,8 @@ class Stack:
         for scope, it in self._frames.items():
             names = it.flow.set_by_while(it.at)
             for name, value in it.variables().items() if names else ():
-                is_label = isinstance(value, int | str | np.integer | PurePath | Node)
                 is_used = live.may_read((scope, name)) or scope != self.place[-1][0]
-                if name in names and is_label and is_used:
+                if name in names and _is_name(value) and is_used:
                     yield (scope, name), label_of(value)
 
     def variables(self) -> Iterator[tuple[Key, Any]]:
@@ -345,6 +356,10 @@ def _wrappers(frames: list[FrameType]) -> set[type]:
         for it in found - {GeneratorType, _TUPLE_ITERATOR}
         if not inspect.isfunction(vars(it).get("__next__"))
     }
+
+
+def _is_name(value: Any) -> bool:
+    return isinstance(value, int | str | np.integer | PurePath | Node)
 
 
 def label_of(value: Any) -> Any:

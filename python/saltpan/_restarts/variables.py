@@ -72,7 +72,7 @@ class _Record:
     """Whether code that matters has followed `Step.finish`."""
     unread: dict[Place, set[Key]] = field(default_factory=dict)
     """The names for parts of the state that no code has used between a loop and the next."""
-    outputs: files.Outputs = field(default_factory=dict)
+    history: files.History = field(default_factory=files.History)
 
 
 class Variables:
@@ -88,6 +88,7 @@ class Variables:
         self._native, self._state, self._extras = native, state, extras
         self._cleared: set[str] = set()
         """The files that the program has emptied or removed outside its steps."""
+        self._stretch = files.Stretch({}, {})
         self._reach_at_exit: Reach | None = None
         self._record, self._loops = _Record(), 0
         self._resumes_at: int | None = None
@@ -115,10 +116,11 @@ class Variables:
             if type(value) is Attributes:
                 value.copy()
 
-    def enter(self, stack: Stack, cleared: set[str]) -> None:
+    def enter(self, stack: Stack, stretch: files.Stretch) -> None:
         """The program has reached a loop, whose committed state has yet to be restored."""
         self._loops += 1
-        self._cleared |= cleared
+        self._stretch = stretch
+        self._cleared.update(stretch.cleared)
         self._at_entry, before = {}, self._at_entry
         self._at_entry = now = self._look(stack)
         self._born = {key for key in self._born if self._at_exit.get(key) in (now.get(key), None)}
@@ -142,12 +144,17 @@ class Variables:
             self._record = _Record(**pickle.loads(saved))
             self._resumes_at = self._record.loops
         self._at_exit = self._at_entry
-        if self._resumes_at is None or self._loops > self._resumes_at:
-            return
+        is_new = self._loops > (self._resumes_at or 0)
+        if not is_new:
+            self._check_variables(stack, is_done=is_done)
+            self._check_files()
+        if not is_done:
+            self._record.history.begin(self._loops, self._stretch, is_new=is_new)
+
+    def _check_variables(self, stack: Stack, *, is_done: bool) -> None:
+        assert self._resumes_at is not None
         if self._record.drops_code and "finish" not in self.transient:
             self._native.refuse_restart(_refusal(_AFTER_FINISH))
-        if problem := self._lost_output():
-            self._native.refuse_restart(_refusal(problem))
         for module, loop in self._record.imported.items():
             if loop == self._loops:
                 with contextlib.suppress(ImportError):  # The step may have changed `sys.path`.
@@ -184,10 +191,10 @@ class Variables:
         stack.hidden(is_asking=finish is None)
         record, before, now = self._record, self._at_entry, self._look(stack)
         now |= self._sharing(stack)
-        files.add_outputs(record.outputs)
-        if problem := self._lost_output():
+        record.history.commit()
+        if path := next(record.history.lost(self._cleared), None):
             self._is_lost_for_good = True
-            self._warn(problem)
+            self._warn(_lost_output(path))
         if finish is not None and "finish" not in self.transient:
             assigned = stack.rest_of_step(finish)
             now |= {key: _UNSEEN for key in assigned or () if not self._is_transient(key)}
@@ -253,13 +260,16 @@ class Variables:
             labels = [label_of(it) for part, it in found.items() if not self._is_transient(part)]
             yield key, labels
 
-    def _lost_output(self) -> str | None:
-        for path in files.lost(self._record.outputs, self._cleared):
-            return (
-                f"its steps write {path!a}, which it empties or removes outside them; do that in "
-                "`team.once()`, or inside `team.repeatable()` if the file may start afresh"
+    def _check_files(self) -> None:
+        history, loop = self._record.history, (self._loops, self._stretch)
+        for path in (*history.lost(self._cleared), *history.destroyed(*loop)):
+            self._native.refuse_restart(_refusal(_lost_output(path)))
+        for path in history.come_or_gone(*loop):
+            problem = (
+                f"it reads the file {path!a} outside its steps if it is there, and that has "
+                "changed since; read it in `team.once()`, or inside `team.repeatable()`"
             )
-        return None
+            self._native.refuse_restart(_refusal(problem))
 
     def _in_state(self) -> dict[int, Any]:
         return Fingerprints(is_own).reach(self._state.values.plain())
@@ -445,8 +455,16 @@ def _describe(keys: list[Key], now: dict[Key, _Sight]) -> str:
             f"values in `team.state` or in an array, or {way} if the answer does not depend on it"
         )
     return (
-        f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, open "
-        f"and close an output file in each step, or {way} if no step passes anything on in it"
+        f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, make "
+        f"an output file in `team.once()` and open it in each step, or {way} if no step passes "
+        "anything on in it"
+    )
+
+
+def _lost_output(path: str) -> str:
+    return (
+        f"its steps write {path!a}, which it empties or removes outside them; do that in "
+        "`team.once()`, or inside `team.repeatable()` if the file may start afresh"
     )
 
 

@@ -179,7 +179,12 @@ pub fn watches_inputs() -> bool {
 
 /// Since its last loop, the program has read something outside the pool. `what` are the words for it.
 pub fn note_input(what: &str, digest: u64) {
-    inputs::note_value(what.into(), digest, 0);
+    inputs::note_value(what.into(), digest, inputs::digest(&what));
+}
+
+/// The program has itself made such an input, by a change that it has called repeatable.
+pub fn note_own_input(what: &str) {
+    inputs::note_own_change(inputs::digest(&what), overtaking::loops());
 }
 
 /// The program has taken a nameless snapshot. Gives its place, if reads through it are to be watched.

@@ -239,8 +239,9 @@ pub(super) fn end_stretch(
         }
         let mut local = local();
         if input.is_attribute && !is_repeated {
-            let is_other = local.opening.attributes.get(&key).is_some_and(|&it| it != input.change);
-            if is_other && !local.opening.explains(input.change, stretch) {
+            let is_own = |value| local.opening.explains(value, stretch);
+            let other = local.opening.attributes.get(&key).filter(|&&it| it != input.change);
+            if other.is_some_and(|&it| !is_own(it) && !is_own(input.change)) {
                 return Ok(Some(advice(&what)));
             }
             add(&mut local.unreported.attributes, key, input.change);

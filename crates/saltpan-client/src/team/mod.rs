@@ -38,7 +38,7 @@ pub(crate) use self::environment::label;
 pub use self::environment::{may_restart, rank_variables, slurm_step};
 pub use self::guard::{
     admit_attribute_read, admit_key_read, admit_length_read, admit_pinned_read, begin_repeatable,
-    end_repeatable, note_attribute_change, note_input, note_pin, watches_inputs,
+    end_repeatable, note_attribute_change, note_input, note_own_input, note_pin, watches_inputs,
 };
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;
