@@ -10,4 +10,4 @@
 
 **Test.** `security/test_replaced_arrays.py::test_values_that_were_overwritten_while_closed_stay_closed`.
 
-**Cost.** A commit to an array that is not public looks at each of its kept versions. After a change of group and a write, old versions that were not public are the owner's alone.
+**Cost.** The first commit after a change of a closed array's entry looks at each of its kept versions. At first every commit did, and a test with very many versions took 15 minutes. After a change of group and a write, old versions that were not public are the owner's alone.

@@ -347,3 +347,12 @@ Each verdict is that of a model which did not write the change, mostly from read
 | `test_a_set_group_id_program_*` | Its planted library links the wrappers, for ENV2. | As strict |
 | The killed mount in `test_mount_failures.py` | Its reader stops at the first error. | Weaker than its first draft: reading on can give stale values, which the known issues list under FIL3. |
 | `the_attributes_must_stay_until_the_commit` | It appends, since regions must not depend on every attribute (DAT2). | Narrower, and sound |
+| `test_a_restart_of_every_workers_node_leaves_a_worker` | It required XR8. | As strict |
+| `a_drain_waits_for_a_silent_node_only_while_writes_are_kept_for_it` | It required OPS1, so its drain is now forced. | As strict for its subject |
+| `test_an_allocation_that_cannot_be_ordinary_memory_fails` | It required advice that gives wrong bytes. | As strict |
+| `test_waiting_late.py` | The rank must now survive. | Stricter in that, but it no longer tries a message that arrives before the abort. |
+| The directory's models of `wait_for_change` | They allowed a needless yes. | Stricter |
+| `tree_model` | It lacked the rule of USR6, and failed by chance. | As strict |
+| The test of TOL4 | Computing an undone write again raises, and does not write. | It asks less than the tester's, and still fails on the bug. |
+| Two hooks in `test_strangers.py` | The function that they hooked is gone. | As strict |
+| The test of USR8 in `shares.rs` | It expects a wait before `NoSpace` (QRM1). | Not checked |

@@ -218,9 +218,9 @@ impl Directory {
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = self.arrays.take_changed();
         if self.follows(Rules::Format9) {
-            changed.iter().for_each(|&id| self.arrays.close_old_versions(id));
+            changed.iter().for_each(|&(id, before)| self.arrays.close_old_versions(id, before));
         }
-        let changed = locks.chain(changed.into_iter().map(Topic::Array));
+        let changed = locks.chain(changed.into_iter().map(|(id, _)| Topic::Array(id)));
         let (garbage, changed) = (self.series.take_freed(), changed.collect());
         (applied, Effects { garbage, changed, shortages })
     }

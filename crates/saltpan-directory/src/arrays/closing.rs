@@ -2,7 +2,7 @@
 //!
 //! So an owner can close an array, overwrite what must not be seen, and open it again.
 
-use saltpan_proto::{Access, ArrayId, STAGING_PREFIX};
+use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, Version};
 
 use super::Arrays;
 
@@ -10,12 +10,13 @@ const GROUP_READS: u16 = 0o040;
 const OTHERS_READ: u16 = 0o004;
 
 impl Arrays {
-    /// Call it once an array has been written or deleted.
-    pub fn close_old_versions(&mut self, id: ArrayId) {
-        let Some(now) = self.get(id).filter(|it| it.target.is_none()).map(|it| it.access) else {
-            return;
-        };
-        if is_public(now) {
+    /// Call it once an array has been written or deleted, with the version of its write `before` that.
+    pub fn close_old_versions(&mut self, id: ArrayId, before: Version) {
+        let Some(array) = self.get(id).filter(|it| it.target.is_none()) else { return };
+        let now = array.access;
+        // That write has closed them already, if it was made under the same name and permissions.
+        let is_done = || array.last_catalog_change.max(self.published_at(id)) < before;
+        if is_public(now) || (!array.is_deleted() && is_done()) {
             return;
         }
         let mut forms = self.successions.forms_with(id);

@@ -87,9 +87,9 @@ pub(crate) struct Arrays {
     horizon: Version,
     /// Where the next collection starts, so that every array gets its turn.
     next_to_collect: ArrayId,
-    /// Those that the command being applied has written or deleted.
+    /// Those that the command being applied has written or deleted, each with its write before.
     #[serde(skip)]
-    changed: Vec<ArrayId>,
+    changed: Vec<(ArrayId, Version)>,
     #[serde(skip)]
     pub copies: Copies,
     pub doubts: Doubts,
@@ -203,7 +203,7 @@ impl Arrays {
         }
         if before != (array.last_write, array.is_deleted()) {
             array.modified_s = self.unix_s;
-            self.changed.push(id);
+            self.changed.push((id, before.0));
         }
         self.map_entries += entries(array);
         set_member(&mut self.with_old_versions, id, array.has_old_versions());
@@ -227,7 +227,7 @@ impl Arrays {
         }
     }
 
-    pub fn take_changed(&mut self) -> Vec<ArrayId> {
+    pub fn take_changed(&mut self) -> Vec<(ArrayId, Version)> {
         std::mem::take(&mut self.changed)
     }
 
