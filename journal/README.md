@@ -827,6 +827,43 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [XR11](bug-XR11-failed-append-is-overtaken.md) | Later appends overtook one that had failed |
 | [XR14](bug-XR14-dask-write-stalls.md) | A Dask write stalled for a minute on a dead node |
 | [XR22](bug-XR22-export-lacks-unlisted-coordinates.md) | One variable was exported without the coordinates that its neighbours list |
+| [LBL1](bug-LBL1-partition-is-refused.md) | A stored text could not be split |
+| [LBL2](bug-LBL2-repeat-makes-new-appends.md) | A repeated task appended twice through new tasks (partly open) |
+| [LBL3](bug-LBL3-ids-and-counts-are-overwritten.md) | A new variable or a region overwrote stations' ids and counts |
+| [LBL4](bug-LBL4-missing-bounds-in-a-model-calendar.md) | Missing bounds were refused or filled in |
+| [LBL5](bug-LBL5-unsigned-mark-is-refused.md) | `_Unsigned` bytes took no masked values |
+| [LBL6](bug-LBL6-restored-template-refuses-tiles.md) | A restored template refuses its tiles (open) |
+| [LBL7](bug-LBL7-regions-cannot-fill-bounds.md) | Regions with no index could not fill in a template's bounds |
+| [LBL8](bug-LBL8-second-restore-hides-the-first.md) | Of two restored copies, only the later could close their source |
+| [LBL10](bug-LBL10-lossy-drops-a-rounded-step.md) | `--lossy time --lossy VAR` dropped a step whose time rounds to a stored one |
+| [LBL11](bug-LBL11-overlap-replaces-a-ragged-index.md) | `--overlap last` replaced the index of a ragged array |
+| [LNC1](bug-LNC1-broadcast-snapshot.md) | A snapshot from another rank was no input |
+| [LNC2](bug-LNC2-cleared-output.md) | A restart cleared the output of committed steps |
+| [LNC3](bug-LNC3-file-that-comes-or-goes.md) | An input file came or went unnoticed |
+| [LNC4](bug-LNC4-start-time-as-an-argument.md) | A start time was taken for a loop's item |
+| [LNC5](bug-LNC5-netcdf-inputs-with-no-path.md) | NetCDF inputs counted as changed |
+| [LNC6](bug-LNC6-own-stamp.md) | A job's own stamp was refused |
+| [LNC7](bug-LNC7-temporary-folder.md) | A temporary folder was taken for lost output |
+| [LNC10](bug-LNC10-file-made-by-another-rank.md) | A file that another rank made repeatably was refused |
+| [PYX6](bug-PYX6-packed-result-is-refused.md) | A result of a packed variable could not be written back |
+| [PYX7](bug-PYX7-flat-name-hides-a-coordinate.md) | A flat name hid a subgroup's coordinate |
+| [PYX8](bug-PYX8-bounds-keep-the-old-epoch.md) | New bounds kept the numbers of another epoch |
+| [PYX9](bug-PYX9-bounds-are-overwritten.md) | A new variable overwrote the stored bounds |
+| [PYX12](bug-PYX12-template-cannot-be-filled-by-variables.md) | A template could not be filled variable by variable |
+| [PYX15](bug-PYX15-measure-is-gathered.md) | A Dask write gathered a whole cell measure |
+| [PYX16](bug-PYX16-hiding-coordinate-beside-a-delayed-write.md) | A subgroup's new coordinate relabelled delayed values |
+| [PYX17](bug-PYX17-mesh-is-overwritten.md) | A new variable overwrote the stored mesh |
+| [QRM1](bug-QRM1-rolling-snapshots-were-refused.md) | Rolling snapshots that fit a quota were refused |
+| [QRM2](bug-QRM2-drain-waited-for-a-broken-voter.md) | A drain waited for a vote that could never move |
+| [REC24](bug-REC24-an-unlocked-assignment-ran-again.md) | An assignment that `unlock` had refused ran again beside an append |
+| [REC25](bug-REC25-a-handover-expired-under-its-claims.md) | A clean restart cost a program the older of thousands of snapshots |
+| [REC26](bug-REC26-a-snapshot-changed-at-a-rebuild.md) | An open snapshot showed older values after a rebuild |
+| [REC27](bug-REC27-a-write-to-appended-rows-was-dropped.md) | A part's write to rows that its batch had appended was dropped |
+| [REC28](bug-REC28-an-append-overtook-a-large-batch.md) | An append overtook a large batch that depended on the length |
+| [REC29](bug-REC29-delayed-write-across-a-rebuild.md) | A delayed write succeeded without the chunks that a rebuild had lost |
+| [TOL9](bug-TOL9-restored-zeros-are-relabelled.md) | A tile relabelled zeros that a backup had restored |
+| [TOL10](bug-TOL10-restored-template-cannot-be-filled.md) | A restored template's coordinate could not be filled in |
+| [TOL16](bug-TOL16-restore-into-an-older-copy.md) | A variable was restored under the labels of an older copy of its pool (partly open) |
 
 The designs and checks that several of them share:
 
@@ -871,3 +908,4 @@ The designs and checks that several of them share:
 - [The inputs of a job](inputs-of-a-job.md)
 - [Which array a restored copy is](restored-identity.md)
 - [One place says what is safe](what-is-safe.md)
+- [What the fixes cost the campaign](what-the-fixes-cost.md)
