@@ -356,3 +356,4 @@ Each verdict is that of a model which did not write the change, mostly from read
 | The test of TOL4 | Computing an undone write again raises, and does not write. | It asks less than the tester's, and still fails on the bug. |
 | Two hooks in `test_strangers.py` | The function that they hooked is gone. | As strict |
 | The test of USR8 in `shares.rs` | It expects a wait before `NoSpace` (QRM1). | Not checked |
+| "mapped file" in `test_variables.py` | Its file is made in `repeatable()`, or the new check of files refuses it first. | As strict |
