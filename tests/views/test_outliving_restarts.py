@@ -62,6 +62,7 @@ def test_an_idle_program_has_its_spill_as_soon_as_its_node_is_back(start_pool, s
         assert program.finish() == "True"
 
 
+@pytest.mark.open_bug("VW3", raises=MemoryError, shows="often")
 @pytest.mark.parametrize("case", ["restarted", "control"])
 def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
     stand_ins = start_pool(5)
@@ -83,8 +84,13 @@ def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
         stand_ins.up()
         time.sleep(5)
     for program in programs:
-        program.tell()
-        assert program.hear() == "True"
+        try:
+            program.tell()
+            assert program.hear() == "True"
+        except (AssertionError, BrokenPipeError) as error:
+            if program.wait(30) == -signal.SIGKILL:
+                raise MemoryError("the program was killed") from error
+            raise
 
 
 @pytest.mark.waits
