@@ -6,13 +6,14 @@
 
 **Cause.** Each stand-in offered nine tenths of the same file system. Shares and reserves are parts of the sum, so none applied.
 
-**Fix.** `saltpan up` divides 80% of the disk's free space, with what the pool has taken, among the stand-ins on it. It writes that to the setting `flash_share` whenever it starts a stopped pool or adds nodes.
+**Fix.** `saltpan up` divides 80% of the disk's free space, with what the pool has taken, among the stand-ins on it. It writes that to the setting `flash_share` whenever it starts a stopped pool.
 
 | Other option | Why not |
 |---|---|
 | Write `flash` itself | A later `up` could not tell it from the operator's. The replica's room would also grow to all that one node's `flash` leaves. |
+| Divide it anew when nodes are added | Tried. Running nodes keep their part, so new ones got half as much data, and `test_new_nodes_take_votes_and_a_share_of_the_data` failed. |
 | Divide the disk's size | Most disks are partly full of other files, so the shares would still not apply. |
 
 **Tests.** `one_user_leaves_flash_for_the_next` and `stand_ins_offer_no_more_than_their_disk_has_free`, in `limits/test_limits_by_default.py`.
 
-**Cost.** A default pool takes at most 80% of what was free. Nodes that run while others are added keep their larger part until they restart, and `up` says so. Files that others write later can still fill the disk.
+**Cost.** A default pool takes at most 80% of what was free. A pool that grows while it runs offers more than the disk has until it restarts, and `up` says so. Files that others write later can still fill the disk.

@@ -355,5 +355,6 @@ Each verdict is that of a model which did not write the change, mostly from read
 | `tree_model` | It lacked the rule of USR6, and failed by chance. | As strict |
 | The test of TOL4 | Computing an undone write again raises, and does not write. | It asks less than the tester's, and still fails on the bug. |
 | Two hooks in `test_strangers.py` | The function that they hooked is gone. | As strict |
-| The test of USR8 in `shares.rs` | It expects a wait before `NoSpace` (QRM1). | Not checked |
+| The test of USR8 in `shares.rs` | It expects a wait before `NoSpace` (QRM1). | As strict on the quota |
+| `test_as_many_views_as_fitted_come_back` | It is expected to fail if the kernel kills a program, which is what remains of VW3. | Weaker: it would not notice more such kills. It now checks the survivors too. |
 | "mapped file" in `test_variables.py` | Its file is made in `repeatable()`, or the new check of files refuses it first. | As strict |

@@ -102,6 +102,7 @@ def test_stand_ins_offer_no_more_than_their_disk_has_free(small_disk: None, publ
     with standins.running(2) as stand_ins:
         assert 300 < offered_mib() < 450
         assert "until they restart" in stand_ins.command("up", "--nodes", 4).stdout
+        assert len({*stand_ins.counters("flash_capacity_bytes")}) == 1
         stand_ins.command("down")
         stand_ins.up()
         assert 300 < offered_mib() < 450

@@ -7,6 +7,8 @@ import time
 import numpy as np
 import pytest
 
+from standins import wait_until
+
 pytestmark = pytest.mark.usefixtures("usual_restart_wait")
 
 
@@ -83,14 +85,18 @@ def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
         stand_ins.stop(0)
         stand_ins.up()
         time.sleep(5)
+    killed = 0
     for program in programs:
         try:
             program.tell()
             assert program.hear() == "True"
-        except (AssertionError, BrokenPipeError) as error:
-            if program.wait(30) == -signal.SIGKILL:
-                raise MemoryError("the program was killed") from error
-            raise
+        except (AssertionError, BrokenPipeError):
+            if program.wait(30) != -signal.SIGKILL:
+                raise
+            killed += 1
+    if killed:
+        wait_until(lambda: stand_ins.total("oom_kills") >= killed, "the kernel's count of kills")
+        raise MemoryError(f"{killed} of the programs were killed")
 
 
 @pytest.mark.waits

@@ -125,14 +125,12 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
             );
         }
     }
-    let running = pool.running().count();
-    if running == 0 || count > present {
+    if pool.running().count() == 0 {
         disk_shares::divide(&mut pool.nodes);
-    }
-    if running > 0 && count > present && like.flash.is_none() {
-        println!(
-            "note: the nodes that were running keep their larger part of the disk until they restart"
-        );
+    } else if count > present && like.flash.is_none() {
+        // Data is spread by what the nodes offer, and a running one cannot offer less.
+        pool.nodes[present as usize..].iter_mut().for_each(|it| it.flash_share = like.flash_share);
+        println!("note: the nodes offer more than the disk has free, until they restart together");
     }
     pool.make_subdirectories()?;
     cap_memory(pool, pool_id, &stopped);
