@@ -23,7 +23,7 @@ The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faul
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
 
 The second had 13 runs, three users and 187 faults, among them dead and full drives, power cuts and an upgrade from a crashed `bfc7fe74`. It reached jobs, datasets, imports, the mount and backups,
-and showed only CHK4. Its tester's six finds came from reading. No record has reached MPI, or code after `d461648c`.
+and showed only CHK4. Its tester's six finds came from reading. Two runs of 80 s at `a3814949`, by a developer and with new seeds, showed nothing. No record has reached MPI.
 
 At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, perhaps from outcomes that were never resolved, and was deleted. The whole run with that seed passed.
 
