@@ -1,4 +1,4 @@
-# TOL16: a variable was restored under the labels of an older copy of its pool (partly open)
+# TOL16: a variable was restored under the labels of an older copy of its pool (open for earlier backups)
 
 **Found by** an independent tester (a model).
 
@@ -6,12 +6,13 @@
 
 **Cause.** A copy has the pool's id, so the backup's version was taken for one of its own.
 
-**Fix.** A version that the pool has not reached proves nothing of its labels.
+**Fix.** A version that the pool has not reached proves nothing of its labels. Nor does one that a copy has reached by its own commits, so a backup also records a checksum of each coordinate that it lacks, and the restore compares that.
+The manifest's key `labels` is optional. Earlier releases ignore it, and a backup without it is restored by the version alone.
 
 **Tests.** `tests/restores/test_restores_into_copies.py`.
 
-**Cost.** None.
+**Cost.** A backup reads the coordinates that it lacks. One gets no checksum if it cannot be read, has changed since the snapshot, or is over 1 MiB and under a sixteenth written. Its variable is then restored only outside the dataset.
 
 ## What is left
 
-Once the copy has passed that version by its own commits, the restore is accepted again; the case `caught up` is expected to fail. A backup of one variable would have to record checksums of its labels. That has not been tried.
+An earlier backup has nothing of its labels, and the pool keeps nothing that tells its history from a copy's at an old version. Refusing all those would stop restores that are right. The case `older release` is expected to fail.

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import tarfile
 from pathlib import Path
 
 import numpy as np
@@ -72,3 +73,11 @@ def test_a_backup_of_another_pool_is_not_shared(pool, start_pool, tmp_path):
     back_up(other, "d", tmp_path / "first")
     with pytest.raises(ValueError, match="is of another pool"):
         back_up(pool, "d", tmp_path / "second", since=tmp_path / "first")
+
+
+def test_an_older_releases_backup_is_not_called_another_pools(pool, tmp_path):
+    with tarfile.open(Path(__file__).parent.parent / "formats/1b35f8d7-backups.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    earlier = min(tmp_path.rglob("manifest.json")).parent
+    with pytest.raises(ValueError, match="is an older release's"):
+        back_up(pool, "", tmp_path / "second", since=earlier)

@@ -5,9 +5,17 @@ import shutil
 
 import pytest
 
+from saltpan.housekeeping import _manifest, back_up, restore_backup
 
-@pytest.mark.open_bug("TOL16", cases=["caught up"])
-@pytest.mark.parametrize("case", ["behind", "caught up", "control"])
+
+def _forget_labels(backup):
+    contents = json.loads((manifest := backup / "manifest.json").read_text())
+    contents = {key: it for key, it in contents.items() if key not in ("checksum", "labels")}
+    manifest.write_text(json.dumps(contents | {"checksum": _manifest._checksum(contents)}))
+
+
+@pytest.mark.open_bug("TOL16", cases=["older release"])
+@pytest.mark.parametrize("case", ["behind", "caught up", "caught up, older release", "control"])
 def test_a_variable_is_not_restored_under_a_copys_labels(start_pool, public_dir, case):
     stand_ins = start_pool(3)
     for name in ("ocean/lat", "ocean/temp"):
@@ -25,8 +33,27 @@ def test_a_variable_is_not_restored_under_a_copys_labels(start_pool, public_dir,
     stand_ins.up()
     pool = stand_ins.connect()
     other, saved_at = pool.create("other", 1), json.loads((backup / "manifest.json").read_text())
-    while case == "caught up" and pool.snapshot("other").version <= saved_at["version"]:
+    if "older release" in case:
+        _forget_labels(backup)
+    while "caught up" in case and pool.snapshot("other").version <= saved_at["version"]:
         other[0] = 1
     done = stand_ins.command("restore", "--backup", backup, "--overwrite", check=False)
     assert pool.open("ocean/temp")[:].tolist() == pool.open("ocean/lat")[:].tolist()
     assert (done.returncode == 0) == (case == "control")
+
+
+@pytest.mark.filterwarnings("ignore:.*stayed as they were")
+def test_a_backup_with_no_checksums_of_labels_is_restored_into_its_own_pool(pool, tmp_path):
+    for name in ("ocean/lat", "ocean/temp"):
+        pool.create(name, 3, dims=["lat"])[:] = [1, 2, 3]
+    back_up(pool, "ocean/temp", tmp_path / "backup")
+    _forget_labels(tmp_path / "backup")
+    pool.open("ocean/temp")[:] = 0
+    restore_backup(pool, tmp_path / "backup", overwrite=True)
+    assert pool.open("ocean/temp")[:].tolist() == [1, 2, 3]
+
+
+def test_a_vast_unwritten_coordinate_does_not_hold_a_backup_up(pool, tmp_path):
+    pool.create("ocean/lat", 1 << 50, "u1", dims=["lat"], scratch=True)
+    pool.create("ocean/temp", 3, dims=["lat"])[:] = 1
+    assert back_up(pool, "", tmp_path / "backup") == ["ocean/temp"]

@@ -12,8 +12,12 @@ from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from support import as_user
 
 
-@pytest.mark.open_bug("BAK2")
-@pytest.mark.parametrize("region", [np.s_[:, :4], np.s_[:6]], ids=["strip", "control"])
+@pytest.mark.open_bug("BAK2", cases=["steps"])
+@pytest.mark.parametrize(
+    "region",
+    [np.s_[:, :4], np.s_[3:, 9:, 7:11], np.s_[:, ::10], np.s_[:6]],
+    ids=["strip", "columns", "steps", "control"],
+)
 def test_a_partly_written_array_comes_back_at_about_its_size(
     pool: saltpan.Pool, tmp_path: Path, region: Any
 ) -> None:
@@ -24,6 +28,22 @@ def test_a_partly_written_array_comes_back_at_about_its_size(
     pool.delete("basin", recursive=True)
     restore_backup(pool, tmp_path / "saved")
     assert pool.open("basin/temp").written_bytes <= 4 * written_bytes
+
+
+@pytest.mark.parametrize(
+    ("dtype", "fill", "value"), [("f8", 0, -0.0), ("c16", 1, 1 + 1j), ("S3", b"ab", b"abc")]
+)
+def test_the_edges_of_a_field_come_back_to_the_bit(
+    pool: saltpan.Pool, tmp_path: Path, dtype: str, fill: Any, value: Any
+) -> None:
+    array = pool.create("sponge", (2, 9, 300, 300), dtype, fill_value=fill, dims=[*"tzyx"])
+    for edge in np.s_[..., :3, :], np.s_[..., -3:, :], np.s_[..., :3], np.s_[..., -3:]:
+        array[edge] = value
+    values, written_bytes = array[:].tobytes(), array.written_bytes
+    back_up(pool, "sponge", tmp_path / "saved")
+    restore_backup(pool, tmp_path / "saved", overwrite=True)
+    assert pool.open("sponge")[:].tobytes() == values
+    assert pool.open("sponge").written_bytes <= written_bytes
 
 
 @pytest.mark.open_bug("BAK3", raises=saltpan.NoSpace)

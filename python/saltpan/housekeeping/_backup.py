@@ -1,17 +1,32 @@
 """Copying arrays and groups, at one version, into a new folder."""
 
 import os
-import shutil
+from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from saltpan import _access, _crew, _native
+from saltpan import _access, _crew, _native, _unfinished
 from saltpan.array import Array
-from saltpan.errors import NotFound, RangeLost, Unavailable
-from saltpan.housekeeping import _copy_rights, _fair_backup, _manifest, _npy_files, _written
+from saltpan.errors import InDoubt, NotFound, RangeLost, Unavailable
+from saltpan.housekeeping import (
+    _copy_rights,
+    _fair_backup,
+    _label_digests,
+    _labels,
+    _manifest,
+    _npy_files,
+    _written,
+)
 from saltpan.housekeeping._earlier_backup import EarlierBackup, last_change
-from saltpan.housekeeping._records import SavedArray, SavedGroup, groups_above, is_under
+from saltpan.housekeeping._records import (
+    Live,
+    Saved,
+    SavedArray,
+    SavedGroup,
+    groups_above,
+    is_under,
+)
 from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
@@ -84,8 +99,8 @@ def back_up(
             sorted(closed.keys() - scratch - fixed.keys()), "you may not read it"
         )
         lacking |= dict.fromkeys(fixed._purged_under(name), _PURGED)
-        (hidden := path.with_name(f".{path.name}.{os.getpid()}.partial")).mkdir(0o700)
-        try:
+        labels = _digests_of_labels(fixed, name, {**saved, **groups})
+        with _unfinished.folder_for(path) as hidden:
             with _crew.leading(hidden, command, jobs) as crew:
                 files, left_out, lost = _fair_backup.save_all(
                     arrays,
@@ -96,6 +111,7 @@ def back_up(
                         [
                             *lacking,
                             *scratch,
+                            *labels,
                             *(
                                 it.name
                                 for it in arrays
@@ -117,20 +133,29 @@ def back_up(
                 [*left_out],
                 sorted(scratch),
                 [at for at in saved if _written.is_unwritten(fixed[at])],
+                labels,
             )
             _manifest.write(hidden, manifest)
             _crew.mark(hidden, command, fixed.version)
             for each in (*hidden.iterdir(), hidden):
                 _sync(each)
             _sync(hidden.rename(path).parent)
-        finally:
-            shutil.rmtree(hidden, ignore_errors=True)
     if left_out:
         problem = f"{str(path)!r} has all but {_fair_backup.describe(left_out)}"
         if lost:
             raise RangeLost(problem, lost.array, lost.bytes.start, lost.bytes.stop)
         raise OSError(problem)
     return [*saved]
+
+
+def _digests_of_labels(
+    fixed: Snapshot, name: str, saved: Mapping[str, Saved]
+) -> dict[str, _label_digests.Digest]:
+    try:
+        live = Live(fixed.pool, name.partition("/")[0])
+    except InDoubt:  # A doubt about other names must not stop the backup.
+        return {}
+    return _label_digests.take(fixed.pool, _labels.outside(saved, live), fixed.version)
 
 
 def _save(

@@ -5,6 +5,7 @@ it replaces, or else those that were saved.
 """
 
 import os
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from functools import cache
@@ -20,6 +21,8 @@ from saltpan.housekeeping._records import (
     SavedGroup,
     Source,
     accesses_to,
+    ancestors_of,
+    parent_of,
 )
 from saltpan.pool import Pool
 
@@ -42,14 +45,45 @@ def accesses(
             mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
         return Access(os.geteuid(), os.getegid() if group is None else group, mode)
 
-    found, all_guards = {}, source.accesses([*wanted.values()])
-    for (name, saved), guards in zip(wanted.items(), all_guards, strict=True):
+    found, all_guards = {}, dict(zip(wanted, source.accesses([*wanted.values()]), strict=True))
+    unknown = (it for name, it in wanted.items() if not all_guards[name])
+    heirs = _heirs(source, {it.name: it for it in unknown if isinstance(it, SavedGroup)})
+    for name, saved in wanted.items():
+        guards = all_guards[name]
+        if saved.name in heirs:
+            guards = [Access.of(saved)._replace(owner=heirs[saved.name])]
         replaced = Access.of(live.arrays[name]) if name in live.arrays else None
         most = _most(
             saved, replaced, guards, is_in_pool=source.is_in_pool, is_trusted=source.is_trusted
         )
         found[name] = most if is_operator else own(most, isinstance(saved, SavedGroup))
     return found
+
+
+def _heirs(source: Source, deleted: Mapping[str, SavedGroup]) -> dict[str, int]:
+    """The new owners of the deleted groups that were given away, by their saved names.
+
+    The pool forgets a deleted group, but not the arrays that a snapshot has. A group's owner can
+    replace those, so one who has given up all of theirs does not get it back. It goes to the owner
+    of all that is in it, or if others may have a part in it, to the caller.
+    """
+    inside: list[Saved] = [
+        it for at, it in source.arrays.items() if not deleted.keys().isdisjoint(ancestors_of(at))
+    ]
+    then, now = defaultdict[str, set[int]](set), defaultdict[str, set[int]](set)
+    for saved, guards in zip(inside, source.accesses(inside), strict=True):
+        for name in ancestors_of(saved.name):
+            then[name].add(saved.owner)
+            now[name].add(guards[0].owner if guards else saved.owner)
+    heirs: dict[str, int] = {}
+    for name, group in sorted(deleted.items()):
+        parent = parent_of(name)
+        if group.owner in then[name] - now[name]:
+            is_ones = len(now[name]) == 1 and name in source.groups and not group.mode & STICKY
+            heirs[name] = min(now[name]) if is_ones else os.geteuid()
+        elif not then[name] and parent in heirs and deleted[parent].owner == group.owner:
+            heirs[name] = heirs[parent]
+    return heirs
 
 
 def as_closed_as_now(

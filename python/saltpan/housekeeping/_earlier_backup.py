@@ -24,6 +24,7 @@ class EarlierBackup:
     def __init__(self, pool: Pool, folder: Path, beside: Path) -> None:
         manifest, uid = _manifest.read(folder, _access.operators(pool))
         problems = {
+            "is an older release's, which does not say what has changed": manifest.pool is None,
             "is of another pool": manifest.pool != pool.id,
             "is another user's": uid != os.geteuid(),
             "is on another file system": folder.stat().st_dev != beside.stat().st_dev,

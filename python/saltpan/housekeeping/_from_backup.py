@@ -2,7 +2,7 @@
 
 import os
 import warnings
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar
@@ -12,6 +12,7 @@ from saltpan.array import Array
 from saltpan.errors import InDoubt, NotFound
 from saltpan.housekeeping import _manifest, _npy_files, _written
 from saltpan.housekeeping._group_records import Choice
+from saltpan.housekeeping._label_digests import Digest
 from saltpan.housekeeping._records import Access, Saved, SavedArray, accesses_to, is_under
 from saltpan.housekeeping._restore import Restore
 from saltpan.housekeeping._rights import User
@@ -89,6 +90,7 @@ class _FromBackup:
         self.omitted: Collection[str] | None = (
             None if manifest.scratch is None else {*manifest.left_out, *manifest.scratch}
         )
+        self.label_digests: Mapping[str, Digest] | None = manifest.labels
         self._unwritten = {*manifest.unwritten}
         self.version = manifest.version if manifest.pool == pool.id else None
         # A backup of release 0.2 names no pool, so it may be of this one.

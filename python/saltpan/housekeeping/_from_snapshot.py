@@ -1,7 +1,7 @@
 """Restoring from a named snapshot, whose flash the new arrays share."""
 
 import warnings
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from itertools import pairwise
 
 import numpy as np
@@ -12,6 +12,7 @@ from saltpan.array import Array
 from saltpan.errors import PermissionDenied, RangeLost
 from saltpan.housekeeping import _written
 from saltpan.housekeeping._group_records import Choice
+from saltpan.housekeeping._label_digests import Digest
 from saltpan.housekeeping._records import (
     Access,
     LeftOutError,
@@ -87,6 +88,7 @@ class _FromSnapshot:
         self.ancestors = {
             at: SavedGroup.in_snapshot(it, fixed) for at, it in fixed._ancestors.items()
         }
+        self.label_digests: Mapping[str, Digest] | None = None
         self.lost: list[str] = []
         self.left_out: list[str] = []
 

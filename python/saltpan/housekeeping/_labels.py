@@ -7,15 +7,15 @@ that is restored also needs all else that it names by the CF conventions, such a
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
-from functools import cache
+from functools import cache, partial
 from itertools import zip_longest
 from typing import Any
 
 from saltpan import _cf, _native
 from saltpan._access import STICKY
-from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import Conflict, NotFound, PermissionDenied, RangeLost
+from saltpan.housekeeping import _label_digests
 from saltpan.housekeeping._records import (
     Access,
     Live,
@@ -113,7 +113,7 @@ class Relabelling:
         self._then = _Tree(source.arrays, source.ancestors | source.groups)
         self._now = _Tree(live.arrays, live.groups)
         self._after = _Tree({**live.arrays, **copies}, {**groups, **live.groups})
-        self._labels = _Labels(self._after, self._listed_by)
+        self._labels = _Labels(self._after, partial(_listed_by, wanted, live))
         self._compared: dict[tuple[str, str], bool] = {}
         self._unsaved: set[str] = set()
 
@@ -144,18 +144,20 @@ class Relabelling:
         return labels
 
     def _check_unsaved(self) -> None:
-        """Labels that were not saved cannot be compared, so they must be older than the save."""
-        name, problem = min(self._unsaved), "the save is another pool's or an older release's"
-        # A copy of a pool has its id, but not its later versions.
-        if (since := self._source.version) is not None and since <= self._live.version:
-            unchanged = Revision(self._pool)
-            for each in map(self._live.arrays.__getitem__, sorted(self._unsaved)):
-                unchanged.expect(each.id, each.name, entry=since, overwrite=since, truncation=since)
-            try:
-                return unchanged.commit()
-            except Conflict as error:
-                name, problem = error.name or name, "it has been changed since"
-        raise _unsaved(name, problem)
+        """Labels that were not saved must be older than the save, and have its digests."""
+        names, digests = sorted(self._unsaved), self._source.label_digests
+        if (since := self._source.version) is None or since > self._live.version:
+            raise _unsaved(names[0], "the save is another pool's or an older release's")
+        try:
+            labels = map(self._live.arrays.__getitem__, names)
+            _label_digests.check_only_appended_to(self._pool, labels, since)
+        except Conflict as error:
+            raise _unsaved(error.name or names[0], "it has been changed since") from None
+        if digests is None:
+            return
+        for name in names:
+            if not (name in digests and digests[name].matches(self._pool, name)):
+                raise _unsaved(name, "the backup has no checksum that matches it")
 
     def _check_staying(self, name: str, label: str) -> None:
         old, new = self._now.find(label, name), self._after.find(label, name)
@@ -252,11 +254,27 @@ class Relabelling:
         near = (it for it in others if it.name.startswith(f"{parent_of(info.name)}/"))
         return not any({*(info.dims or ())[-1:]} & {*(it.dims or ())} for it in near)
 
-    def _listed_by(self, name: str) -> list[str]:
-        listed = listed_coordinates(self._wanted[name].attrs) if name in self._wanted else []
-        if name in self._live.nodes and name not in self._restored:
-            listed += listed_coordinates(self._live.attrs(name))
-        return listed
+
+def outside(saved: Mapping[str, Saved], live: Live) -> list[_native.ArrayInfo]:
+    """The live arrays that label some of `saved`, and are not among them."""
+    arrays = {at: it for at, it in saved.items() if isinstance(it, SavedArray)}
+    others = live.arrays.keys() - saved.keys()
+    tree = _Tree({**live.arrays, **arrays}, live.groups)
+    labels = _Labels(tree, partial(_listed_by, saved, live))
+    found = {
+        tree.find(label, name)
+        for name in _seeing(arrays, others)
+        for label in (*labels.of(name), *_cf.named(decoded(arrays[name].attrs)))
+    }
+    return [live.arrays[name] for name in sorted(others) if name in found]
+
+
+def _listed_by(saved: Mapping[str, Saved], live: Live, name: str) -> list[str]:
+    """A saved array's list of coordinates replaces the live one, and a saved group's adds to it."""
+    listed = listed_coordinates(saved[name].attrs) if name in saved else []
+    if name in live.nodes and not isinstance(saved.get(name), SavedArray):
+        listed += listed_coordinates(live.attrs(name))
+    return listed
 
 
 def _unsaved(coordinate: str, problem: str) -> ValueError:

@@ -14,6 +14,7 @@ from typing import Any
 
 from saltpan._encoding import MALFORMED
 from saltpan.housekeeping import _authors, _old_manifests
+from saltpan.housekeeping._label_digests import Digest
 from saltpan.housekeeping._npy_files import Stored
 from saltpan.housekeeping._records import Saved, SavedArray, SavedGroup
 
@@ -39,6 +40,8 @@ class Manifest:
     """The scratch arrays, which no backup has. Older releases did not record them."""
     unwritten: list[str]
     """Variables that were never written, as a template's. Their files are like those of zeros."""
+    labels: dict[str, Digest] | None
+    """Of its variables' coordinates that it lacks. Older releases neither write nor read them."""
     notes: list[str] = field(default_factory=list)
     """What the conversion of an older format had to decide."""
     disputed: dict[str, str] = field(default_factory=dict)
@@ -58,6 +61,7 @@ def write(folder: Path, manifest: Manifest) -> None:
         "left_out": manifest.left_out,
         "scratch": manifest.scratch,
         "unwritten": manifest.unwritten,
+        "labels": manifest.labels,
     }
     (folder / _NAME).write_text(json.dumps({"checksum": _checksum(contents)} | contents, indent=1))
 
@@ -100,6 +104,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
     if contents["format"] != _FORMAT:
         contents, notes, disputed = _old_manifests.convert(contents, operators)
     arrays = [SimpleNamespace(**it | {"fill": bytes([*it["fill"]])}) for it in contents["arrays"]]
+    labels = contents.get("labels")
     return Manifest(
         contents["pool"],
         contents.get("version"),
@@ -110,6 +115,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
         contents["left_out"],
         contents.get("scratch"),
         contents.get("unwritten", []),
+        None if labels is None else {name: Digest(*it) for name, it in dict(labels).items()},
         notes,
         disputed,
     )

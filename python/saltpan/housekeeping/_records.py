@@ -1,7 +1,7 @@
 """What a snapshot or a backup says of its arrays and groups, and what the pool has now."""
 
 import contextlib
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from dataclasses import dataclass, fields, replace
 from typing import Any, NamedTuple, Protocol, Self
 
@@ -10,6 +10,7 @@ from saltpan._access import Info
 from saltpan._encoding import MALFORMED, decode_attrs
 from saltpan.array import Array
 from saltpan.errors import Conflict, NotFound
+from saltpan.housekeeping._label_digests import Digest
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
@@ -102,6 +103,8 @@ class Source(Protocol):
     """The arrays that its groups had, and that it lacks. None if they were not recorded."""
     version: int | None
     """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
+    label_digests: Mapping[str, Digest] | None
+    """Of the labels that it lacks. A snapshot needs none, and an older backup has none."""
     is_trusted: bool
     """Whether its ids may choose an owner. A user's manifest can name any id."""
     is_in_pool: bool

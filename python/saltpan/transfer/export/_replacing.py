@@ -15,6 +15,8 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from saltpan import _unfinished
+
 _AT_FDCWD, _RENAME_NOREPLACE, _RENAME_EXCHANGE = -100, 1, 2
 _C = ctypes.CDLL(None, use_errno=True)
 
@@ -27,8 +29,8 @@ def replacing(path: Path, find_old: Callable[[], Collection[Path]]) -> Iterator[
     hours. Nothing else is replaced.
     """
     find_old()
-    hidden = Path(tempfile.mkdtemp(prefix=f".{path.name}.", suffix=".partial", dir=path.parent))
-    try:
+    with _unfinished.folder_for(path) as hidden, contextlib.ExitStack() as before_removal:
+        before_removal.callback(_sync, path.parent)  # After a swap, `hidden` has the old store.
         yield hidden
         files = sorted(hidden.iterdir())
         for file in files:
@@ -39,9 +41,6 @@ def replacing(path: Path, find_old: Callable[[], Collection[Path]]) -> Iterator[
             _copy_access(target if target in old else old[0], file)
         if not (len(old) == 1 and old == targets and _swap(files[0], old[0])):
             _move_in(files, old, path)
-    finally:
-        _sync(path.parent)  # After a swap, the hidden folder has the old store.
-        shutil.rmtree(hidden, ignore_errors=True)
 
 
 def _swap(new: Path, old: Path) -> bool:

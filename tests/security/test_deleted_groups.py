@@ -1,0 +1,32 @@
+"""A group that was given away and then deleted is not restored to its former owner (OPS21)."""
+
+import pytest
+
+import saltpan
+from security.test_strangers import be  # noqa: F401
+from security.users import ALICE, BOB, CAROL, acting
+
+
+@pytest.mark.usefixtures("be")
+@pytest.mark.parametrize("source", ["--snapshot", "--backup"])
+@pytest.mark.parametrize(
+    ("gifts", "owner"),
+    [({"run": CAROL}, CAROL), ({"run": CAROL, "run/v": BOB}, 0), ({"run/v": CAROL}, ALICE)],
+    ids=["whole", "to two", "control"],
+)
+def test_a_deleted_group_follows_its_arrays(stand_ins, pool, public_dir, source, gifts, owner):
+    with acting(stand_ins, ALICE) as alice:
+        alice.create_group("run/notes")
+        for name in ("run/deep/u", "run/v"):
+            alice.create(name, 3)[:] = 7
+    pool.create_snapshot("nightly")
+    stand_ins.command("backup", "/", public_dir / "nightly")
+    for name, uid in gifts.items():
+        stand_ins.command("chown", "-R", uid, name)
+    pool.delete("run", recursive=True)
+    saved = "nightly" if source == "--snapshot" else public_dir / "nightly"
+    stand_ins.command("restore", source, saved)
+    assert [pool.open_group(it).owner for it in ("run", "run/notes")] == [owner] * 2
+    if owner != ALICE:
+        with acting(stand_ins, ALICE) as alice, pytest.raises(saltpan.PermissionDenied):
+            alice.delete("run/deep/u")
