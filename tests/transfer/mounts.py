@@ -1,11 +1,20 @@
 """Mounting a pool for a test, and running the tools that read it."""
 
 import contextlib
+import os
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
+
 from standins import COMMAND, StandIns
+
+needs_a_standby = pytest.mark.skipif(
+    [*map(int, re.findall(r"\d+", os.uname().release))] < [6, 9],
+    reason="a mount's second process can take over only since Linux 6.9",
+)
 
 
 @contextlib.contextmanager

@@ -10,7 +10,6 @@ from standins import StandIns
 from transfer.test_mount import mounted, tool
 
 
-@pytest.mark.open_bug("REV6")
 @pytest.mark.parametrize(
     "name",
     [unicodedata.normalize("NFD", "température"), "%cover", "température"],

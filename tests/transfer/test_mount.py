@@ -431,3 +431,17 @@ def test_a_mount_whose_process_is_ended_can_be_cleared_away(stand_ins, tmp_path,
     if number == signal.SIGKILL:
         stand_ins.command("unmount", tmp_path)
     assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.parametrize("made", ["before", "after"])
+def test_a_strangers_group_does_not_hide_ones_own_file(stand_ins, pool, mount, second_user, made):
+    """XR44."""
+    code = "pool.create_group('ocean.nc'); pool.create_group('lone.npy')"
+    steps = [
+        lambda: stand_ins.run(1, code, uid=second_user),
+        lambda: [pool.create(name, 1, fill_value=7) for name in ("ocean/v", "lone")],
+    ]
+    for step in steps if made == "before" else reversed(steps):
+        step()
+    assert {it.name for it in os.scandir(mount) if it.is_file()} >= {"ocean.nc", "lone.npy"}
+    assert np.load(mount / "lone.npy") == xr.load_dataset(mount / "ocean.nc").v == 7

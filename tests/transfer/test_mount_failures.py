@@ -15,7 +15,7 @@ import pytest
 
 import saltpan
 from standins import COMMAND, MIB, running, wait_until
-from transfer.mounts import mounted, tool
+from transfer.mounts import mounted, needs_a_standby, tool
 
 VALUES = 280 + np.random.default_rng(1).random((1500, 30, 40), "f4")
 LOST_STEPS = (1300, 1309, 1318, 1327)
@@ -84,12 +84,12 @@ READER = """if True:
             print("right" if (sst[index] == values[index]).all() else "wrong", flush=True)
         except (OSError, RuntimeError):
             print("error", flush=True)
-            if sys.argv[3] == "mount":
-                break  # Nobody is left to keep it from libnetcdf's stale buffer.
 """
 
 
-@pytest.mark.parametrize("fault", ["loss", "crash", "share", "mount", "control"])
+@pytest.mark.parametrize(
+    "fault", ["loss", "crash", "share", pytest.param("mount", marks=needs_a_standby), "control"]
+)
 def test_a_fault_under_an_open_file_gives_no_wrong_value(start_pool, tmp_path, fault):
     """Its bytes are lost, its node crashes, its user's share is full, or the mount is killed.
 
@@ -100,7 +100,7 @@ def test_a_fault_under_an_open_file_gives_no_wrong_value(start_pool, tmp_path, f
     array = stand_ins.connect(0).open("bay/sst")
     np.save(tmp_path / "values.npy", values)
     serve = [COMMAND, "exec", "--node", "0", "--", COMMAND, "mount", "--foreground", mount]
-    read = [sys.executable, "-c", READER, mount / "bay.nc", "values.npy", fault]
+    read = [sys.executable, "-c", READER, mount / "bay.nc", "values.npy"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "cwd": tmp_path}
     with contextlib.ExitStack() as stack:
         server = stack.enter_context(subprocess.Popen(serve, env=stand_ins.env, **pipes))
@@ -119,9 +119,9 @@ def test_a_fault_under_an_open_file_gives_no_wrong_value(start_pool, tmp_path, f
                 while True:
                     stack.enter_context(array.pool.transaction(*ranges).copying())
         said = {*reader.communicate("\n")[0].split()}
-    assert said - {"right"} == ({"error"} if fault == "mount" else set())
+    assert said <= {"right"}
     assert "right" in said or fault != "control"
-    assert reader.returncode == (0 if fault in ("mount", "control") else -signal.SIGBUS)
+    assert reader.returncode == (0 if fault == "control" else -signal.SIGBUS)
 
 
 @pytest.mark.parametrize("how", ["clean", "crash"])

@@ -7,7 +7,7 @@ import pytest
 from transfer.mounts import mounted
 
 
-@pytest.mark.parametrize("steps", [100, 150, pytest.param(300, marks=pytest.mark.open_bug("MNT3"))])
+@pytest.mark.parametrize("steps", [100, 150, 300])
 def test_point_series_do_not_fetch_the_file_once_each(start_pool, tmp_path, steps):
     """MNT3. The mount of a stand-in keeps 256 windows. The control is 100 steps."""
     stand_ins, values = start_pool(3), np.random.default_rng(0).random((steps, 256, 256), "f4")

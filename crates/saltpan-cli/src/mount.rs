@@ -1,13 +1,14 @@
 //! `saltpan mount` and `saltpan unmount`.
 
 use std::io::{self, BufRead, BufReader, Read};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::select_all;
-use saltpan_files::{FILESYSTEM_NAME, Mount};
+use saltpan_files::{FILESYSTEM_NAME, Mount, fail_requests};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::target::Target;
@@ -21,9 +22,16 @@ pub struct MountArgs {
     /// Stay until it is unmounted, and print the cause of each I/O error
     #[arg(long)]
     foreground: bool,
+    /// Wait for the end of standard input, and then take over the FUSE device on standard output
+    #[arg(long, hide = true)]
+    standby: bool,
 }
 
 pub fn mount(target: &Target, args: &MountArgs) -> Result<()> {
+    if args.standby {
+        io::copy(&mut io::stdin(), &mut io::sink())?;
+        return Ok(fail_requests(io::stdout().as_fd())?);
+    }
     let dir = resolve(&args.dir)?;
     fusermount(&["--version"], None)?;
     ensure!(
@@ -63,6 +71,7 @@ fn serve(target: &Target, dir: &Path) -> Result<()> {
         let advice = "you must own the folder, and be allowed to open /dev/fuse";
         anyhow!("cannot mount on {}: {}; {advice}", dir.display(), error.to_string().trim())
     })?;
+    let _standby = start_standby(&mount, dir).context("cannot start the mount's second process")?;
     println!("The pool is mounted on {0}. `saltpan unmount {0}` ends that.", dir.display());
     let dir = dir.to_owned();
     std::thread::spawn(move || {
@@ -70,6 +79,13 @@ fn serve(target: &Target, dir: &Path) -> Result<()> {
         std::process::exit(fusermount(&["-u", "-z", "--"], Some(&dir)).is_err().into());
     });
     Ok(mount.serve()?)
+}
+
+/// It takes over when the result is dropped, or this process dies. Signals for this one's group miss it.
+fn start_standby(mount: &Mount, dir: &Path) -> io::Result<Child> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["mount", "--standby"]).arg(dir).process_group(0);
+    command.stdin(Stdio::piped()).stdout(mount.device()?).stderr(Stdio::null()).spawn()
 }
 
 /// Leaves a process behind that serves the mount, and passes on its first line or its error.

@@ -9,4 +9,4 @@ mod mount;
 mod npy;
 
 pub use classic::ClassicFile;
-pub use mount::{FILESYSTEM_NAME, Mount};
+pub use mount::{FILESYSTEM_NAME, Mount, fail_requests};

@@ -188,8 +188,13 @@ fn drop_misnamed(owner: &str, attributes: &mut Attributes, left_out: &mut Vec<St
     attributes.retain(|name, _| is_name(name));
 }
 
+/// As `NC_check_name` has it. libnetcdf also composes accents before it looks a name up.
 fn is_name(name: &str) -> bool {
-    (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(['/', '\0'])
+    name.len() <= MAX_NAME_BYTES
+        && name.starts_with(|it: char| it.is_ascii_alphanumeric() || it == '_' || !it.is_ascii())
+        && !name.contains(|it: char| it == '/' || it.is_ascii_control())
+        && !name.ends_with(' ')
+        && unicode_normalization::is_nfc(name)
 }
 
 /// `temp`, of `ocean/temp`.

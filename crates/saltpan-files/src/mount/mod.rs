@@ -9,15 +9,19 @@ mod members;
 mod names;
 mod read_ahead;
 mod snapshot_names;
+mod standby;
 mod whole_reads;
+mod windows;
 
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 
 use fuser::{Config, MountOption, Session};
 use saltpan_client::Pool;
 
 use self::filesystem::Filesystem;
+pub use self::standby::fail_requests;
 
 /// What the system's table of mounts gives as the source of each.
 pub const FILESYSTEM_NAME: &str = "saltpan";
@@ -34,6 +38,11 @@ impl Mount {
         config.mount_options = vec![MountOption::RO, MountOption::FSName(FILESYSTEM_NAME.into())];
         config.n_threads = Some(THREADS);
         Session::new(Filesystem::new(pool), folder, &config).map(Self)
+    }
+
+    /// Its FUSE device, for a process that is to [`fail_requests`] after this one.
+    pub fn device(&self) -> io::Result<OwnedFd> {
+        self.0.as_fd().try_clone_to_owned()
     }
 
     /// Serves it until it is unmounted.

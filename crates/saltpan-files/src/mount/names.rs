@@ -42,6 +42,34 @@ impl Place {
     }
 }
 
+/// One of the things that an entry such as `ocean.nc` could be: a group's folder, or the file of `ocean`.
+#[derive(Clone, Copy)]
+struct Claim {
+    form: Form,
+    owner: u32,
+    position: u64,
+}
+
+impl Claim {
+    fn of_array(array: &ArrayInfo) -> Self {
+        Self { form: Form::Array, owner: array.access.owner, position: array.position }
+    }
+
+    fn of_group(group: &GroupInfo, form: Form) -> Self {
+        Self { form, owner: group.access.owner, position: group.position }
+    }
+
+    /// Of one owner's, the folder has the name. Otherwise the reader's own has it, or else the one that
+    /// was there first, so that nobody can hide another user's.
+    fn beats(&self, other: &Self) -> bool {
+        if self.owner == other.owner {
+            return self.form == Form::Folder;
+        }
+        let reader = rustix::process::geteuid().as_raw();
+        (self.owner != reader, self.position) < (other.owner != reader, other.position)
+    }
+}
+
 pub(super) fn join(group: &str, part: &str) -> String {
     if group.is_empty() { part.into() } else { format!("{group}/{part}") }
 }
@@ -143,40 +171,51 @@ impl Names {
         pinned.ok_or_else(|| Error::NotFound(format!("the snapshot no longer has {name:?}")))
     }
 
-    /// Where two things would have one name, a snapshot's folder comes first, and then a group's.
+    /// Where two things would have one name, a snapshot's folder comes first. See also [`Claim::beats`].
     pub(super) fn find(&self, folder: &Place, entry: &str) -> Result<Option<Place>> {
         let snapshots = self.snapshots_in(folder)?;
         if let Some(place) = snapshot_folders(folder, &snapshots).remove(entry) {
             return Ok(Some(place));
         }
         let tree = self.tree(folder)?;
+        let mut found: Option<(Claim, Place)> = None;
         for (form, suffix) in SUFFIXES {
             let Some(part) = entry.strip_suffix(suffix).filter(|it| !it.is_empty()) else {
                 continue;
             };
             let place = folder.child(part, form);
-            let exists = match form {
-                Form::Array => tree.array(&place.name)?.is_some(),
-                _ => tree.group(&place.name)?.is_some(),
+            let claim = match form {
+                Form::Array => tree.array(&place.name)?.map(|it| Claim::of_array(&it)),
+                _ => tree.group(&place.name)?.map(|it| Claim::of_group(&it, form)),
             };
-            if exists {
-                snapshots.check_uncontested(folder.snapshot.as_deref().unwrap_or(""), entry)?;
-                return Ok(Some(place));
+            if let Some(claim) =
+                claim.filter(|it| found.as_ref().is_none_or(|(old, _)| it.beats(old)))
+            {
+                found = Some((claim, place));
             }
         }
-        Ok(None)
+        if found.is_some() {
+            snapshots.check_uncontested(folder.snapshot.as_deref().unwrap_or(""), entry)?;
+        }
+        Ok(found.map(|(_, place)| place))
     }
 
     pub(super) fn entries(&self, folder: &Place) -> Result<BTreeMap<String, Form>> {
         let Listing { arrays, groups, .. } = self.tree(folder)?.children(&folder.name)?;
-        let mut entries = BTreeMap::new();
-        for (form, suffix) in SUFFIXES.into_iter().rev() {
-            let entry = |name| (format!("{}{suffix}", last_part(name)), form);
+        let mut claims = BTreeMap::new();
+        for (form, suffix) in SUFFIXES {
+            let mut add = |name: &str, claim: Claim| {
+                let kept = claims.entry(format!("{}{suffix}", last_part(name))).or_insert(claim);
+                if claim.beats(kept) {
+                    *kept = claim;
+                }
+            };
             match form {
-                Form::Array => entries.extend(arrays.iter().map(|it| entry(&it.spec.name))),
-                _ => entries.extend(groups.iter().map(|it| entry(&it.name))),
+                Form::Array => arrays.iter().for_each(|it| add(&it.spec.name, Claim::of_array(it))),
+                _ => groups.iter().for_each(|it| add(&it.name, Claim::of_group(it, form))),
             }
         }
+        let mut entries = BTreeMap::from_iter(claims.into_iter().map(|(name, it)| (name, it.form)));
         let folders = snapshot_folders(folder, &self.snapshots_in(folder)?);
         entries.extend(folders.into_keys().map(|it| (it, Form::Folder)));
         Ok(entries)

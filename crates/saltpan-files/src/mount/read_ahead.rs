@@ -3,27 +3,23 @@
 //! The kernel reads a `.npy` file only 128 KiB ahead, and a netCDF file not at all. Reads of that size would
 //! each wait for the holders, and would not bring their blocks into the node's cache.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::{Deref, Range};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use saltpan_client::{BLOCK_BYTES, Result};
 
 use super::file::File;
+use super::windows::{Fetched, WINDOW_BYTES, Windows};
 
 /// What is fetched at a time ahead of a program that goes through a file in order.
 const CHUNK_BYTES: u64 = 4 * BLOCK_BYTES;
 const CHUNKS_AHEAD: u64 = 2;
-/// What is fetched for a smaller request, such as libnetcdf's of 8 KiB.
-const WINDOW_BYTES: u64 = 128 << 10;
 /// For the whole mount.
 const MOST_CHUNKS: usize = 8;
 /// Windows stand in for the page cache, so they get an eighth of the node's memory, within these bounds.
 const KEPT_BYTES: (u64, u64) = (16 << 20, 2 << 30);
-
-/// None if it cannot be read whole. Each request then gets its own bytes, or its own error.
-type Fetched = Arc<OnceLock<Option<Arc<Vec<u8>>>>>;
 
 struct Chunk {
     file: Weak<File>,
@@ -44,27 +40,16 @@ impl Deref for Bytes {
     }
 }
 
-/// The windows that were last fetched.
-#[derive(Default)]
-struct Windows {
-    /// By their file's address, which `order` keeps from being reused, and their start.
-    kept: HashMap<(usize, u64), Fetched>,
-    /// The oldest first.
-    order: VecDeque<(Weak<File>, u64)>,
-}
-
 pub(super) struct ReadAhead {
     /// Those that were last used, the newest first.
     chunks: Mutex<VecDeque<Chunk>>,
     windows: Mutex<Windows>,
-    most_windows: usize,
 }
 
 impl ReadAhead {
     pub(super) fn new(node_bytes: u64) -> Self {
         let kept_bytes = (node_bytes / 8).clamp(KEPT_BYTES.0, KEPT_BYTES.1);
-        let (chunks, windows) = Default::default();
-        Self { chunks, windows, most_windows: (kept_bytes / WINDOW_BYTES) as usize }
+        Self { chunks: Mutex::default(), windows: Mutex::new(Windows::new(kept_bytes)) }
     }
 
     /// Those of some bytes that the file has.
@@ -79,7 +64,8 @@ impl ReadAhead {
         let ahead = self.note(file, chunk.start, wanted.end - wanted.start);
         let kept = ahead.filter(|_| is_in(&chunk)).and_then(|it| take(it, &chunk)).or_else(|| {
             let is_small = is_in(&window) && wanted != window;
-            take(is_small.then(|| self.window(file, window.start))?, &window)
+            let (fetched, span) = is_small.then(|| self.windows.lock().having(file, &wanted))?;
+            take(fetched, &span)
         });
         if let Some(bytes) = kept {
             return Ok(bytes);
@@ -92,27 +78,7 @@ impl ReadAhead {
     /// Drops what is kept of files that are gone.
     pub(super) fn prune(&self) {
         self.chunks.lock().retain(|it| it.file.strong_count() > 0);
-        let Windows { kept, order } = &mut *self.windows.lock();
-        order.retain(|(file, start)| {
-            let is_gone = file.strong_count() == 0;
-            if is_gone {
-                kept.remove(&(file.as_ptr().addr(), *start));
-            }
-            !is_gone
-        });
-    }
-
-    fn window(&self, file: &Arc<File>, start: u64) -> Fetched {
-        let Windows { kept, order } = &mut *self.windows.lock();
-        let window =
-            Arc::clone(kept.entry((Arc::as_ptr(file).addr(), start)).or_insert_with(|| {
-                order.push_back((Arc::downgrade(file), start));
-                Fetched::default()
-            }));
-        for (file, start) in order.drain(..order.len().saturating_sub(self.most_windows)) {
-            kept.remove(&(file.as_ptr().addr(), start));
-        }
-        window
+        self.windows.lock().prune();
     }
 
     /// Counts a request. Once a quarter of a chunk has been asked for, the next ones are read.

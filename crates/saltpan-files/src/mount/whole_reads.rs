@@ -40,14 +40,18 @@ impl WholeReads {
             Ok(_) => self.has_given_bytes.store(true, Ordering::SeqCst),
             Err(error) if self.has_given_bytes.load(Ordering::SeqCst) => {
                 self.failure.get_or_init(|| error.clone());
-                if let Some((reader, signal)) = fatal_signal(thread) {
-                    // The thread waits for the answer, so its id is still its own.
-                    let _ = kill_process(reader, signal);
-                }
+                end_reader(thread);
             }
             Err(_) => {}
         }
         read
+    }
+}
+
+/// Signals the program of a thread that waits for an answer, and whose id is therefore still its own.
+pub(super) fn end_reader(thread: u32) {
+    if let Some((reader, signal)) = fatal_signal(thread) {
+        let _ = kill_process(reader, signal);
     }
 }
 
