@@ -2,6 +2,8 @@
 
 import pytest
 
+from standins import wait_until
+
 WRITER = """
 import time
 array = pool.create("ocean/sst", (1 << 16,), "f4")
@@ -35,3 +37,16 @@ def test_a_snapshot_is_taken_beside_a_thread_that_computes(start_pool, loader, c
     stand_ins = start_pool(3)
     stand_ins.start(1, WRITER).hear()
     assert stand_ins.run(0, READER, loader, call).strip() == "ocean/sst"
+
+
+def test_the_snapshot_that_a_killed_reader_made_for_its_pin_is_deleted(stand_ins, pool):
+    """XR43. It is killed where a pin of names that never rest has made its snapshot."""
+    pool.create("ocean/sst", 1)
+    code = """
+        pool.create_snapshot(".passing/0/1/2")
+        pool.create_snapshot("kept")
+        print(flush=True)
+        os.kill(os.getpid(), 9)
+    """
+    stand_ins.start(1, code).hear()
+    wait_until(lambda: pool.list_snapshots() == ["kept"], "the passing snapshot is deleted")

@@ -294,6 +294,9 @@ pub fn check_name_length(text: &str) -> Result<()> {
 /// group. Nothing there is listed by default, or kept for long without that lock.
 pub const STAGING_PREFIX: &str = ".staging/";
 
+/// A snapshot with such a name is made only to pin a version. Its node deletes it if its maker ends first.
+pub const PASSING_PREFIX: &str = ".passing/";
+
 /// A change to the catalog. Each happens whole or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants explain their fields")]

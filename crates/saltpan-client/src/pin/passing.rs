@@ -6,11 +6,12 @@
 use std::hash::{BuildHasher, RandomState};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use saltpan_proto::PASSING_PREFIX;
+
 use crate::team::guard;
 use crate::{CatalogChange, Error, Listing, Pool, Result};
 
-const PREFIX: &str = ".passing";
-/// One that is older was left by a program that died.
+/// One that is older was left by a program that died with its node.
 const MOST_AGE_S: u64 = 600;
 
 pub(super) struct PassingSnapshot<'a> {
@@ -20,7 +21,7 @@ pub(super) struct PassingSnapshot<'a> {
 
 impl<'a> PassingSnapshot<'a> {
     pub(super) fn create(pool: &'a Pool, prefix: &str) -> Result<Self> {
-        let start = format!("{PREFIX}/{}/", rustix::process::geteuid().as_raw());
+        let start = format!("{PASSING_PREFIX}{}/", rustix::process::geteuid().as_raw());
         let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let made_s = |name: &str| name.strip_prefix(&start)?.split('/').next()?.parse::<u64>().ok();
         for old in pool.snapshots()? {
@@ -44,7 +45,13 @@ impl<'a> PassingSnapshot<'a> {
     }
 
     pub(super) fn open(&self) -> Result<Listing> {
-        self.pool.open_snapshot(&self.name)
+        self.pool.open_snapshot(&self.name).map_err(|error| match error.clone().without_reason() {
+            // It went with the connection that made it.
+            Error::NotFound(_) => {
+                Error::Unavailable("contact with the node was lost; try again".into())
+            }
+            _ => error,
+        })
     }
 }
 

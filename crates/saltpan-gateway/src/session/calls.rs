@@ -162,10 +162,12 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             let charge = session.share.charge(TICKET_BYTES, Term::Long)?;
             Ok(Reply::Ticket(session.tickets.keep(engine.ticket(user).await?, charge)))
         }
-        Call::Catalog { ticket, change, expected } => engine
-            .redeem(session.tickets.take(ticket)?, change, expected)
-            .await
-            .map(|()| Reply::Done),
+        Call::Catalog { ticket, change, expected } => {
+            let (ticket, deleted) = (session.tickets.take(ticket)?, session.passing.note(&change));
+            let done = engine.redeem(ticket, change, expected).await;
+            deleted.iter().for_each(|name| session.passing.forget(name));
+            done.map(|()| Reply::Done)
+        }
         Call::Array { name } => engine.array(&name).await.map(Reply::Array),
         Call::Group { name } => engine.group(&name).await.map(Reply::Group),
         Call::Arrays(listing) => engine.arrays(listing).await.map(Reply::Arrays),

@@ -13,6 +13,7 @@ pub(crate) mod ending;
 pub(crate) mod inheritance;
 mod mapped;
 mod merging;
+mod passing;
 mod pinning;
 mod range;
 mod reading;
@@ -102,7 +103,10 @@ async fn serve(session: Arc<Session>, socket: &mut UnixStream) {
         let _ = tokio::io::copy(&mut wire::Reader(socket), &mut tokio::io::sink()).await;
     }
     session.mapped.release_all();
+    let (gateway, user, left) =
+        (session.gateway.clone(), session.user.clone(), session.passing.take());
     share.endings.free(session.workspace.clone(), session).await;
+    Box::pin(left.delete(&gateway.engine, &user)).await;
 }
 
 /// `None` if the program wanted only a descriptor.

@@ -15,6 +15,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep};
 
 use super::mapped::MappedSlots;
+use super::passing::PassingSnapshots;
 use super::tickets::Tickets;
 use super::transaction::Transactions;
 use crate::account::Account;
@@ -55,6 +56,7 @@ pub(super) struct Session {
     enrolment: OnceLock<Enrolment>,
     pub mapped: MappedSlots,
     pub tickets: Tickets,
+    pub passing: PassingSnapshots,
     pub seat: Seat,
     pub transactions: Transactions,
     /// What the program is told unasked: at most one message for each transaction.
@@ -100,6 +102,7 @@ impl Session {
             notices: OnceLock::new(),
             mapped: MappedSlots::new(slots.clone(), most_mapped_bytes),
             tickets: Tickets::default(),
+            passing: PassingSnapshots::default(),
             seat: Seat::default(),
             transactions: Transactions::new(share.clone()),
             charge: Mutex::new(share.open()),
