@@ -10,12 +10,31 @@ import functools
 import sys
 from collections import defaultdict
 from types import CodeType
+from typing import Any
 
 _INDEXING = ("BINARY_SUBSCR", "BINARY_SLICE", "BINARY_OP")
 _STORING = ("STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR")
 _LOOKING_UP = ("LOAD_METHOD", "LOAD_ATTR")
 _IN_PLACE_METHODS = ("fill", "put", "setfield", "sort")
 """Not `partition`, with which strings are split."""
+
+
+class ReadOnlyRows:
+    """What a loop over an array takes its rows from, so that `row[:] = 1` raises.
+
+    Python's own iterator over it can be pickled, unlike a generator, so a job can check its place.
+    """
+
+    def __init__(self, array: Any) -> None:
+        self._array = array
+
+    def __len__(self) -> int:
+        return len(self._array)
+
+    def __getitem__(self, position: int) -> Any:
+        row = self._array[position, ...]
+        row.flags.writeable = False
+        return row if row.ndim else row[()]
 
 
 def check_copy_is_kept() -> None:

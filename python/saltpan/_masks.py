@@ -2,7 +2,7 @@
 
 import sys
 from collections.abc import Callable, Mapping
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
@@ -41,18 +41,38 @@ def may_be_masked(values: Any) -> bool:
 
 def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, Any]]) -> Any:
     if isinstance(values, list | tuple):
-        if "numpy.ma" not in sys.modules or dtype.names:
+        if "numpy.ma" not in sys.modules or (dtype.names and isinstance(values, tuple)):
             return values
         if all(issubclass(kind, _SCALARS) for kind in {*map(type, values)}):
             return values
         return [_filled(each, dtype, attrs) for each in values]
     if hasattr(values, "__dask_graph__") and values.__dask_graph__() is not None:
         values = values.compute()  # Its `__array__` drops the mask.
+    if may_be_masked(values) and values.dtype.names:
+        return _filled_records(values, dtype, attrs)
     if not (may_be_masked(values) and np.ma.is_masked(values)):
         return values
     filled = np.empty(values.shape, dtype)
     filled[...] = _mark(dtype, attrs())
     np.copyto(filled, values.data, "unsafe", where=~values.mask)
+    return filled
+
+
+def _filled_records(
+    values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, Any]]
+) -> NDArray[Any]:
+    """Each field has a mask of its own. As in a cast, fields are matched by their positions."""
+    if len(names := dtype.names or ()) != len(values.dtype.names):
+        raise TypeError(f"cannot assign records of {values.dtype} to an array of {dtype}")
+
+    def attrs_of(name: str) -> Mapping[str, Any]:
+        fill: Any = attrs().get("_FillValue")
+        return {"_FillValue": fill[name]} if np.asarray(fill).dtype.names == names else {}
+
+    filled, data, mask = np.zeros(values.shape, dtype), np.asarray(values.data), values.mask
+    for name, given in zip(names, values.dtype.names, strict=True):
+        field = np.ma.array(data[given], mask=mask[given])
+        filled[name] = _filled(field, dtype[name].base, partial(attrs_of, name))
     return filled
 
 

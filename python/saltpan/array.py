@@ -6,7 +6,7 @@ import math
 import operator
 import os
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from numbers import Number
 from typing import Any, Literal
 
@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _html, _indexing, _masks, _memory, _native
-from saltpan._chained import check_copy_is_kept
+from saltpan._chained import ReadOnlyRows, check_copy_is_kept
 from saltpan._client import Client
 from saltpan._dask import may_be_given_up
 from saltpan._failover import outliving_its_node
@@ -255,6 +255,15 @@ class Array(Node[_native.ArrayInfo]):
                     raise
             write._may_defer_lock = False
         return self._assign_beside_appends(write, values)
+
+    def __iter__(self) -> Iterator[Any]:
+        """Copies of its rows. They are read-only, since a change to one would be lost."""
+        if self.ndim == 0:
+            raise TypeError("iteration over a 0-d array")
+        return iter(ReadOnlyRows(self))
+
+    def __reversed__(self) -> Iterator[Any]:
+        return reversed(ReadOnlyRows(self))
 
     def __array__(self, dtype: DTypeLike | None = None, copy: bool | None = None) -> NDArray[Any]:
         if copy is False:

@@ -118,3 +118,19 @@ def test_a_masked_value_never_reads_as_what_was_under_its_mask(pool, way, dtype,
 def test_a_gap_is_not_stored_as_an_integer(pool, values):
     with pytest.raises(ValueError, match="cannot convert"):
         pool.create("a", 1, "i4")[:] = values
+
+
+@pytest.mark.parametrize("given", [lambda it: it, list], ids=["array", "list"])
+def test_each_field_of_a_record_has_its_own_mask(pool: saltpan.Pool, given) -> None:
+    """XR42."""
+    dtype = np.dtype([("depth", "f4"), ("count", "i4")])
+    array = pool.create("a", 2, dtype)
+    values = np.ma.array([(1, 2), (3, 4)], dtype, mask=[(True, False), (False, False)])
+    array[:] = given(values)
+    np.testing.assert_equal(array[:].tolist(), [(np.nan, 2), (3, 4)])
+    values["count"][1] = np.ma.masked
+    with pytest.raises(ValueError, match="no mark"):
+        array[:] = given(values)
+    array.attrs["_FillValue"] = np.array((-1, -2), dtype)[()]
+    array[:] = given(values)
+    assert array[:].tolist() == [(-1, 2), (3, -2)]
