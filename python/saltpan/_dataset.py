@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import contextlib
 import math
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import accumulate
@@ -110,6 +110,8 @@ class Dataset:
 
     variables: list[Variable]
     groups: dict[str, GroupMetadata]
+    dropped: list[Variable] = field(default_factory=list)
+    """The axes and attributes of those that its file has too, and that were left out."""
 
     def bounded_by(self, variable: Variable) -> Variable | None:
         """The coordinate whose cells a variable gives the bounds of, if any."""
@@ -122,17 +124,17 @@ class Dataset:
             variable.attrs, coordinate.attrs if coordinate else {}
         )
 
-    def hand_down_units(self, dropped: Mapping[str, Mapping[str, Any]]) -> None:
-        """Give bounds what they would inherit from coordinates that were left out, by path."""
+    def note_dropped(self, path: str, dims: tuple[str, ...] | None, attrs: dict[str, Any]) -> None:
+        """Keep what a variable that was left out says of others. Its bounds get its units."""
+        self.dropped.append(Variable(path, dims, (), np.dtype("V"), attrs, None))
         variables = {each.path: each for each in self.variables}
-        for path, attrs in dropped.items():
-            names = [attrs.get(key) for key in _cf.BOUNDS]
-            for name in (each for each in names if isinstance(each, str)):
-                found = resolve(name, path.rpartition("/")[0], variables).lstrip("/")
-                if bounds := variables.get(found):
-                    applying = _cf.units_and_calendar(bounds.attrs, attrs).items()
-                    bounds.handed_down |= {k: v for k, v in applying if k not in bounds.attrs}
-                    bounds.attrs.update(applying)
+        names = [attrs.get(key) for key in _cf.BOUNDS]
+        for name in (each for each in names if isinstance(each, str)):
+            found = resolve(name, path.rpartition("/")[0], variables).lstrip("/")
+            if bounds := variables.get(found):
+                applying = _cf.units_and_calendar(bounds.attrs, attrs).items()
+                bounds.handed_down |= {k: v for k, v in applying if k not in bounds.attrs}
+                bounds.attrs.update(applying)
 
     @cached_property
     def _parents(self) -> dict[str, Variable]:

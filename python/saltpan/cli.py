@@ -304,12 +304,29 @@ def _follow_parent() -> None:
         threading.Thread(target=watch, daemon=True).start()
 
 
+def _check_is_a_name(name: str, files: list[str]) -> None:
+    """If NAME is forgotten, the last of the files takes its place, and would be left out."""
+    from saltpan.transfer import _kinds
+
+    if name in files or name.endswith("/") != files[-1].endswith("/"):
+        return
+    with contextlib.suppress(OSError):
+        if _kinds.is_source(Path(name)) and _kinds.of(Path(name)) == _kinds.of(Path(files[-1])):
+            other = name.rstrip("/") if name.endswith("/") else f"{name}/"
+            raise ValueError(
+                f"the last argument is the dataset's NAME, but {name!r} looks like another source; "
+                f"add a name, or write {other!r} if you mean that one"
+            )
+
+
 def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
     from saltpan.transfer._formats import Reader
     from saltpan.transfer._sizing import useful_processes
 
     files = [each for pattern in args.files for each in _matching(pattern)]
+    if not args.append:
+        _check_is_a_name(args.name, files)
     options = {flag: getattr(args, flag) for flag in _OF_ANY_IMPORT}
     options["rename"] = _once_each("--rename", args.rename)
     options["attrs"] = {variable: {} for variable, _, _ in args.attr}

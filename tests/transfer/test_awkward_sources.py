@@ -129,7 +129,6 @@ def test_a_step_that_is_added_to_an_export_is_filled(
         assert file["sst"][:].tolist() == [[14, 14, None, None], [15, 15, None, None]]
 
 
-@pytest.mark.open_bug("PUB10")
 @pytest.mark.parametrize("form", ["classic", "zarr", "netcdf4"], ids=["classic", "zarr", "control"])
 def test_an_export_keeps_an_enums_labels(pool: saltpan.Pool, tmp_path: Path, form: str) -> None:
     with netCDF4.Dataset(tmp_path / "in.nc", "w") as file:
@@ -141,7 +140,6 @@ def test_an_export_keeps_an_enums_labels(pool: saltpan.Pool, tmp_path: Path, for
     assert any(b"pack_ice" in it.read_bytes() for it in (out, *out.rglob("*")) if it.is_file())
 
 
-@pytest.mark.open_bug("FIL8", raises=ValueError)
 @pytest.mark.parametrize("case", ["croco", "control"])
 def test_tiles_are_placed_by_either_kind_of_partition(
     pool: saltpan.Pool, tmp_path: Path, case: str
@@ -154,6 +152,22 @@ def test_tiles_are_placed_by_either_kind_of_partition(
         tile.assign_attrs(partition=np.int32(place)).to_netcdf(tmp_path / f"his.{rank}.nc")
     import_files(pool, sorted(tmp_path.iterdir()), "run", along="time")
     assert np.array_equal(pool.open("run/zeta")[:], zeta)
+
+
+def test_columns_of_unequal_widths_are_placed_unless_one_is_missing(pool, tmp_path: Path) -> None:
+    zeta, u = np.arange(42.0).reshape(6, 7), np.arange(36.0).reshape(6, 6)
+    for row, column in np.ndindex(3, 3):
+        y, start, stop = slice(2 * row, 2 * row + 2), *(0, 3, 4, 7)[column : column + 2]
+        tile = xr.Dataset({"zeta": (("eta_rho", "xi_rho"), zeta[y, start:stop])})
+        tile["u"] = ("eta_rho", "xi_u"), u[y, max(start - 1, 0) : stop - 1]
+        tile.assign_attrs(partition=[column, row, 3, 3]).to_netcdf(tmp_path / f"{column}{row}.nc")
+    import_files(pool, tmp_path.glob("*.nc"), "run")
+    assert np.array_equal(pool.open("run/zeta")[:], zeta)
+    assert np.array_equal(pool.open("run/u")[:], u)
+    with pytest.raises(ValueError, match="no tile has the column 1"):
+        import_files(pool, tmp_path.glob("[02]?.nc"), "part", allow_gaps=True)
+    with pytest.raises(ValueError, match="--allow-gaps"):
+        import_files(pool, sorted(tmp_path.glob("*.nc"))[1:], "part")
 
 
 @pytest.mark.parametrize("length", [745_000, 87_600], ids=["85 years", "control"])

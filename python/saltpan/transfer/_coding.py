@@ -199,6 +199,14 @@ class Coding:
             None if n is None else epoch_ns + (in_ns(n) if in_ns else n * unit_ns) for n in labels
         ]
 
+    def round_off_ns(self, raw: NDArray[Any]) -> NDArray[Any]:
+        """How far the `labels` of valid times may be from those meant. Whole numbers are exact."""
+        values, _ = self._decode(raw)
+        if not self._clock or values.dtype.kind != "f":
+            return np.zeros(raw.shape)
+        last_bits_ns = 2 * np.spacing(abs(values)).astype(float) * self._clock[0]
+        return np.where(values == np.rint(values), 0, last_bits_ns + 1000)
+
     def show(self, raw: NDArray[Any]) -> str:
         """One element, for a message."""
         if self.dtype.kind not in "iuf":

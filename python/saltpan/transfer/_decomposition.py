@@ -4,9 +4,10 @@ These are the attributes that `mppnccombine` (FMS, MOM, SIS), `rebuild_nemo` (NE
 and `ncjoin` (ROMS, CROCO) go by. All count from 1, and include their last position.
 """
 
+import math
 import re
 import warnings
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +15,7 @@ import numpy as np
 from saltpan._dataset import Dataset
 
 _FMS, _NEMO, _ROMS = "domain_decomposition", "DOMAIN_position_first", "partition"
+_ROMS_AXES = {"xi_rho": 0, "xi_u": 0, "eta_rho": 1, "eta_v": 1}
 _OF_ONE_TILE = re.compile(rf"{_FMS}|NumFilesInSet|DOMAIN_.*|[ij]begin|n[ij]|{_ROMS}")
 
 
@@ -29,6 +31,14 @@ class Extent(NamedTuple):
     """How many elements at each end belong to a neighbour."""
 
 
+class Cell(NamedTuple):
+    """A `partition` in its other form: a column and a row, from 0, and the numbers of those."""
+
+    place: tuple[int, int]
+    layout: tuple[int, int]
+    sizes: tuple[tuple[str, int], ...]
+
+
 class Decomposition(NamedTuple):
     """What a file says of its place. That of a file which is no tile is empty."""
 
@@ -37,6 +47,8 @@ class Decomposition(NamedTuple):
     """How many tiles the model wrote."""
     problem: str | None = None
     """Why the attributes cannot be right, as when a tool has cut the file and kept them."""
+    cell: Cell | None = None
+    """Only the other tiles can say whether this is meant, and where it begins. See `settled`."""
 
     def warn_if_a_tile(self, source: str) -> None:
         """For a file that is imported without any other tile."""
@@ -70,7 +82,46 @@ def of(dataset: Dataset) -> Decomposition:
             return _of_roms(attrs, sizes)
         return _of_fms(dataset, attrs)
     except _MisfitError as error:
-        return Decomposition({}, problem=str(error))
+        return Decomposition({}, problem=str(error), cell=_cell(attrs, sizes))
+
+
+def settled(tiles: Sequence[Decomposition]) -> Sequence[Decomposition]:
+    """Those of all the files. Tiles that give a column and a row begin where their neighbours end.
+
+    In the usual form of `partition`, the last two numbers are a start, which no two tiles share.
+    """
+    cells = {each.cell for each in tiles if each.cell}
+    is_usual = len({it.layout for it in cells}) == len({(it.layout, it.place) for it in cells})
+    if is_usual or any(each.extents and not each.cell for each in tiles):
+        return tiles
+    lengths: dict[tuple[Any, ...], int] = {}
+    for cell in cells:
+        for dim, length in cell.sizes:
+            if (
+                lengths.setdefault((cell.layout, dim, cell.place[_ROMS_AXES[dim]]), length)
+                != length
+            ):
+                raise ValueError(
+                    f"tiles that `{_ROMS}` puts in one column or row differ in the length of "
+                    f"{dim!r}; import each domain under a name of its own"
+                )
+
+    def placed(cell: Cell) -> Decomposition:
+        extents = {}
+        for dim, length in cell.sizes:
+            axis, line = _ROMS_AXES[dim], []
+            for number in range(cell.layout[axis]):
+                if (cell.layout, dim, number) not in lengths:
+                    raise ValueError(
+                        f"no tile has the {('column', 'row')[axis]} {number} in its `{_ROMS}`, so "
+                        f"the places along {dim!r} are unknown; give all the tiles"
+                    )
+                line.append(lengths[cell.layout, dim, number])
+            extents[dim] = Extent(sum(line[: cell.place[axis]]), length, sum(line))
+        return Decomposition(extents, math.prod(cell.layout))
+
+    found = {cell: placed(cell) for cell in cells}
+    return [found[each.cell] if each.cell else each for each in tiles]
 
 
 def without_places(attrs: Mapping[str, Any]) -> dict[str, Any]:
@@ -148,4 +199,12 @@ def _of_roms(attrs: Mapping[str, Any], sizes: Mapping[str, int]) -> Decompositio
         "eta_v": max(eta - 2, 0),
     }
     extents = {dim: Extent(at, sizes[dim], None) for dim, at in starts.items() if dim in sizes}
-    return Decomposition(extents, files)
+    return Decomposition(extents, files, cell=_cell(attrs, sizes))
+
+
+def _cell(attrs: Mapping[str, Any], sizes: Mapping[str, int]) -> Cell | None:
+    own = tuple((dim, sizes[dim]) for dim in _ROMS_AXES if dim in sizes)
+    match _integers(attrs.get(_ROMS)):
+        case [column, row, columns, rows] if own and 0 <= column < columns and 0 <= row < rows:
+            return Cell((column, row), (columns, rows), own)
+    return None

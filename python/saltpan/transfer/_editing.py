@@ -32,10 +32,10 @@ def rename(dataset: Dataset, names: Mapping[str, str]) -> None:
     for group in dataset.groups.values():
         group.dims = {new(dim): length for dim, length in group.dims.items()}
         group.unlimited = [*map(new, group.unlimited)]
-    for each in dataset.variables:
+    for each in (*dataset.variables, *dataset.dropped):
         each.path = f"{each.group}/{new(each.name)}".lstrip("/")
         each.dims = each.dims and tuple(map(new, each.dims))
-    for attrs in _attrs_by_path(dataset).values():
+    for attrs in (*_attrs_by_path(dataset).values(), *(it.attrs for it in dataset.dropped)):
         for key in (key for key in _NAMING if isinstance(attrs.get(key), str)):
             # Before a colon there is a dimension in `time: mean`, but a key in `area: areacello`.
             end = {"cell_methods": "(?=:)", "grid_mapping": ""}.get(key, "(?!:)")

@@ -109,6 +109,15 @@ def drop_misfit_fills(dataset: Dataset) -> None:
             warnings.warn(problem, stacklevel=3)
 
 
+def enums_as_flags(dataset: Dataset) -> None:
+    """For a format that has no enums, give their labels as CF's flags, unless there are some."""
+    for each in dataset.variables:
+        labels = each.storage.get("enum")
+        if labels and each.attrs.keys().isdisjoint(["flag_values", "flag_masks", "flag_meanings"]):
+            each.attrs["flag_values"] = np.array([*labels.values()], each.dtype)
+            each.attrs["flag_meanings"] = " ".join("_".join(it.split()) for it in labels)
+
+
 def _holds(dtype: np.dtype[Any], value: Any) -> bool:
     try:
         encode_element(value, dtype)

@@ -1,4 +1,4 @@
-"""Where an HDF5 dataset keeps its values, as told by the HDF5 library that netCDF4 has loaded."""
+"""What netCDF hides of an HDF5 file, as told by the HDF5 library that netCDF4 has loaded."""
 
 import contextlib
 import ctypes
@@ -12,9 +12,13 @@ from saltpan.transfer._libnetcdf import _C
 
 Id = ctypes.c_int64
 _DEFAULT, _READ_ONLY, _VIRTUAL = Id(0), 0, 3
-_ALL, _AND = 3, 2
+_ALL, _AND, _STRING = 3, 2, 3
 _MOST_AXES, _LONGEST_PATH = 32, 4096
 _Lengths = ctypes.c_uint64 * _MOST_AXES
+_Visitor = ctypes.CFUNCTYPE(ctypes.c_int, Id, ctypes.c_char_p, ctypes.c_void_p)
+
+RENAMED = "_nc4_non_coord_"
+"""netCDF puts this before the name of a variable that is named like another dimension."""
 
 
 @dataclass(frozen=True)
@@ -39,6 +43,25 @@ class File(contextlib.ExitStack):
         """The dataset of this name, if it can be opened."""
         found = self._open("H5Dopen2", "H5Dclose", self._id, os.fsencode(name), _DEFAULT)
         return found if found.value >= 0 else None
+
+    def children(self, group: str) -> list[str]:
+        """The names of all that is in a group."""
+        names: list[str] = []
+
+        def note(_group: int, name: bytes, _data: object) -> int:
+            names.append(os.fsdecode(name))
+            return 0
+
+        _C.H5Giterate(self._id, os.fsencode(f"/{group}"), None, _Visitor(note), None)
+        return names
+
+    def is_text(self, dataset: Id) -> bool:
+        """Whether its elements are strings."""
+        return bool(_C.H5Tget_class(self._open("H5Dget_type", "H5Tclose", dataset)) == _STRING)
+
+    def has_attribute(self, dataset: Id, name: str) -> bool:
+        """Whether it has one of this name, of whatever type."""
+        return bool(_C.H5Aexists(dataset, name.encode()) > 0)
 
     def shape(self, dataset: Id) -> list[int]:
         """Its lengths."""

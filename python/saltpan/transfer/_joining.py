@@ -29,7 +29,15 @@ from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
-from saltpan.transfer import _choosing, _inheriting, _planning, _repeats, _room, _tasks
+from saltpan.transfer import (
+    _choosing,
+    _decomposition,
+    _inheriting,
+    _planning,
+    _repeats,
+    _room,
+    _tasks,
+)
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Coding, InexactError
 from saltpan.transfer._copying import (
@@ -213,6 +221,9 @@ class Join:
         parts = [replace(self, paths=self.paths[at : at + count]) for at in starts]
         found = map(Interner(), chain.from_iterable(mapper(Join._summarize_all, parts)))
         files = list(tqdm(found, "checking", len(self.paths), unit="file", disable=not progress))
+        places = _decomposition.settled([each.tile for each in files])
+        for each, tile in zip(files, places, strict=True):
+            each.tile = tile
         forms = {id(each.forms): each.forms for each in files}.values()
         self.reader.check_used({path: it.dims for each in forms for path, it in each.items()})
         return files

@@ -48,6 +48,13 @@ def is_hdf5(path: Path) -> bool:
     return _head(path).startswith(b"\x89HDF")
 
 
+def is_source(path: Path) -> bool:
+    """Whether it looks like something that can be imported."""
+    if path.is_dir():
+        return is_zarr_root(path) or of(path) == Kind.ICECHUNK
+    return _head(path).startswith((b"CDF", b"\x89HDF", b"PK\x03\x04"))
+
+
 def what_else(path: Path) -> str | None:
     """Why a library has failed to open it, with a remedy, if it is plainly something else."""
     if not os.access(path, os.R_OK, effective_ids=True):

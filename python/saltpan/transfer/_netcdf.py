@@ -15,7 +15,7 @@ import numpy as np
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import encode_element
-from saltpan.transfer import _classic, _kinds, _libnetcdf, _virtual
+from saltpan.transfer import _classic, _foreign_types, _kinds, _libnetcdf, _virtual
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._copying import MissingFilter, fixed_width
 
@@ -127,6 +127,11 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
     unreadable = re.findall(r"variable '(.*)' has unsupported", "\n".join(map(str, skipped)))
     problems = dict.fromkeys(unreadable, "has a type that netCDF4 cannot read")
     problems |= {name: why for name, each in found.items() if (why := _problem(each))}
+    if file.disk_format == "HDF5":
+        foreign = _foreign_types.problems(path, groups)
+        problems |= {
+            at: why for at, why in foreign if at.rpartition("/")[2] not in unreadable or at in found
+        }
     for name in problems.keys() - set(drop):
         raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
     if file.disk_format == "HDF5":
@@ -136,7 +141,8 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
         [_variable(name, each) for name, each in found.items() if name not in drop],
         {at: _group(group) for at, group in groups.items()},
     )
-    dataset.hand_down_units({name: _inheritable(found[name]) for name in drop if name in found})
+    for name in (each for each in drop if each in found):
+        dataset.note_dropped(name, found[name].dimensions, _readable_attrs(found[name]))
     return dataset
 
 
@@ -155,10 +161,13 @@ def _with_their_sources(path: Path, virtual: dict[str, str]) -> Iterator[None]:
     check()
 
 
-def _inheritable(variable: Any) -> dict[str, Any]:
-    """Its other attributes may be why it is left out."""
-    names = {"bounds", "climatology", "units", "calendar"}.intersection(variable.ncattrs())
-    return {name: variable.getncattr(name) for name in names}
+def _readable_attrs(variable: Any) -> dict[str, Any]:
+    """The others may be why it is left out."""
+    attrs = {}
+    for name in variable.ncattrs():
+        with contextlib.suppress(AttributeError, KeyError, UnicodeError):
+            attrs[name] = variable.getncattr(name)
+    return attrs
 
 
 def _open(path: Path) -> Any:

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from saltpan import _cf
 from saltpan.transfer import _labels, _ranking
 from saltpan.transfer._coding import InexactError
 from saltpan.transfer._editing import label_in_name
@@ -105,16 +106,17 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
     for dim in (each for each in rules.along if each not in tiled):
         lengths = _lengths(sources, dim)
         placed = [each for each, n in zip(sources, lengths, strict=True) if n is not None]
-        paths = _labels.identifying([each.labels[dim] for each in placed], dim)
+        paths = _identifying(placed, dim)
         is_series = len(rules.along) + len(tiled) == 1 and (
             len({_variables_along(each, dim) for each in placed if not each.is_stored}) == 1
         )
         named = None
         if dim in rules.from_name and any(dim in it.sizes and not it.is_stored for it in placed):
             named = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
-        # Beside names, a coordinate that is no time may count within each file.
         has_labels = bool(paths) and (
-            not named or all(each.labels[dim][paths[0]].may_be_times for each in placed)
+            not named
+            or all(each.labels[dim][paths[0]].may_be_times for each in placed)
+            or (dim == lead and _counts_on(placed, dim, paths[0], is_series=is_series))
         )
         axis = None
         if has_labels and not (rules.allow_repeats and dim == lead):
@@ -171,6 +173,37 @@ def repeat_error(later: str, step: str, earlier: str, detail: str = "") -> Value
         "to say which one counts, `--allow-repeats` to keep both, or for an ensemble add "
         "`--along member`"
     )
+
+
+def _identifying(sources: Sequence[Summary], dim: str) -> list[str]:
+    """Like `_labels.identifying`, but without a counter of each file's steps, if times will do."""
+    paths = _labels.identifying([each.labels[dim] for each in sources], dim)
+    if len(paths) < 2 or len(sources) < 2:
+        return paths
+    *times, last = paths
+    counters = {each.labels[dim][last] for each in sources if not each.is_stored}
+    is_counter = _start_alike(sources, dim, last) and all(
+        it.is_numeric and not it.may_be_times and (np.diff(it.raw) == 1).all() for it in counters
+    )
+    columns = {tuple(each.labels[dim][path] for path in times) for each in sources}
+    steps = (_ranking.of_steps([each])[0] for each in columns)
+    if is_counter and all(MISSING not in it and _ranking.firsts(it).all() for it in steps):
+        return times
+    return paths
+
+
+def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bool) -> bool:
+    """Whether a coordinate with no date, such as plain seconds, runs through all the files.
+
+    One that starts alike in all of them counts within each.
+    """
+    labels = sources[0].labels[dim][path]
+    is_elapsed = _cf.is_duration(str(labels.coding.attrs.get("units")))
+    return labels.is_numeric and (is_series or is_elapsed) and not _start_alike(sources, dim, path)
+
+
+def _start_alike(sources: Sequence[Summary], dim: str, path: str) -> bool:
+    return len({first for each in sources for first in each.labels[dim][path][:1].values}) < 2
 
 
 def _size(source: Summary, dim: str) -> int | None:
@@ -268,7 +301,7 @@ def _by_labels(
     stored = columns[0] if sources[0].is_stored else None
     given = [it for it in dict.fromkeys(columns[sources[0].is_stored :]) if it]
     distinct = [it for it in dict.fromkeys(columns) if it]
-    ranked = _ranking.of_steps(distinct, merge_round_off=not is_series)
+    ranked = _ranking.of_steps(distinct)
     steps = dict(zip(distinct, ranked, strict=True))
     is_complete = not any(MISSING in steps[it] for it in given)
     if not (is_series or is_complete):

@@ -16,6 +16,7 @@ from saltpan.transfer._labels import Labels, swapped
 
 Ranks = NDArray[np.int64]
 MISSING = -1
+_BLOCK_STEPS = 1 << 14
 
 
 def of_labels(files: Sequence[Labels], *, swap_days: bool = False) -> Ranks:
@@ -31,11 +32,11 @@ def of_labels(files: Sequence[Labels], *, swap_days: bool = False) -> Ranks:
     return np.array([ranks[it] for it in values], np.int64)
 
 
-def of_steps(files: Sequence[tuple[Labels, ...]], *, merge_round_off: bool) -> list[Ranks]:
+def of_steps(files: Sequence[tuple[Labels, ...]]) -> list[Ranks]:
     """For each file. A step has a label in each of several variables, and is missing if any is."""
     first, *others = zip(*files, strict=True)
-    ranks = _merged(first) if merge_round_off and not others else of_labels(first)
-    for more in map(of_labels, others):
+    ranks = _merged(first)
+    for more in map(_merged, others):
         ranks = _dense(ranks * len(more) + more, (ranks == MISSING) | (more == MISSING))
     return np.split(ranks, [*accumulate(len(each.raw) for each in first)][:-1])
 
@@ -63,13 +64,48 @@ def _dense(keys: NDArray[Any], is_missing: NDArray[np.bool_]) -> Ranks:
 
 
 def _merged(files: Sequence[Labels]) -> Ranks:
-    """Coordinates that differ only by their type, or in their last bits, become one."""
-    ranks = of_labels(files)
-    if any(it.raw.dtype.kind != "f" or it.coding.is_time for it in files):
+    """Labels of different files that differ only by their type, or in their last bits, are one."""
+    ranks, are_floats = of_labels(files), [it.raw.dtype.kind == "f" for it in files]
+    if len(files) < 2 or ranks.max(initial=0) < 1:
         return ranks
-    numbers = [it.numbers.real[~np.isnan(it.numbers)] for it in files]
-    spacings = np.concatenate([abs(np.diff(each)) for each in numbers])
-    values = np.unique(np.concatenate(numbers))
-    narrowest = min((it.raw.dtype for it in files), key=lambda dtype: dtype.itemsize)
-    is_same = is_round_off(values[:-1], values[1:], narrowest, min(spacings, default=0))
+    if any(are_floats) and all(it.coding._clock for it in files):
+        is_same = _are_one_time(files, ranks)
+    elif all(are_floats):
+        numbers = [it.numbers.real[~np.isnan(it.numbers)] for it in files]
+        spacings = np.concatenate([abs(np.diff(each)) for each in numbers])
+        values = np.unique(np.concatenate(numbers))
+        narrowest = min((it.raw.dtype for it in files), key=lambda dtype: dtype.itemsize)
+        is_same = is_round_off(values[:-1], values[1:], narrowest, min(spacings, default=0))
+    else:
+        return ranks
     return np.concatenate([[0], np.cumsum(~is_same), [MISSING]])[ranks]
+
+
+def _are_one_time(files: Sequence[Labels], ranks: Ranks) -> NDArray[np.bool_]:
+    """For each rank but the last, whether the next is the same time, rounded otherwise.
+
+    A time's error is that of its count from its own file's date. As on a grid, two whole numbers
+    are never the same, nor two times that are apart by much of a step.
+    """
+    count, step_ns = ranks.max() + 1, np.inf
+    times, errors_ns = np.zeros(count, complex), np.zeros(count, "f4")
+    for file, end in zip(files, accumulate(len(it.raw) for it in files), strict=True):
+        own = ranks[end - len(file.raw) : end]
+        for at in range(0, len(own), _BLOCK_STEPS):
+            block = slice(at, at + _BLOCK_STEPS + 1)
+            is_given = own[block] != MISSING
+            places, numbers = own[block][is_given], file.numbers[block][is_given]
+            times[places] = numbers
+            np.maximum.at(errors_ns, places, file.coding.round_off_ns(file.raw[block][is_given]))
+            steps_ns = _gaps(numbers)
+            step_ns = steps_ns[steps_ns > 0].min(initial=step_ns)
+    gaps_ns = _gaps(times)
+    if step_ns == np.inf:  # Each file has one step. Up to half of the gaps may be round-off.
+        step_ns = float(np.quantile(gaps_ns, 0.75, method="higher"))
+    return np.asarray((gaps_ns <= errors_ns[:-1] + errors_ns[1:]) & (gaps_ns <= step_ns / 16))
+
+
+def _gaps(numbers: NDArray[np.complex128]) -> NDArray[np.float64]:
+    gaps = np.diff(numbers.real)
+    gaps += np.diff(numbers.imag)
+    return np.abs(gaps, out=gaps)

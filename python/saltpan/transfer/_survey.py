@@ -7,6 +7,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from saltpan._dataset import Dataset, Variable, resolve
 from saltpan._encoding import encode_attrs
+from saltpan._pointers import Pointer
 from saltpan.transfer import _decomposition, _labels, _positions
 from saltpan.transfer._coding import ATTRS, Coding, same
 from saltpan.transfer._copying import read_tile, tile_shape, tiles
@@ -39,7 +40,7 @@ class Form(NamedTuple):
     """The attributes that are no part of its coding."""
     handed_down: str | None
     """What bounds that are no times have from a coordinate which was left out."""
-    pointer: _positions.Pointer | None = None
+    pointer: Pointer | None = None
 
 
 @dataclass(slots=True)
@@ -117,7 +118,8 @@ class Interner:
         summary.forms, summary.sizes = self._dict(summary.forms), self._dict(summary.sizes)
         summary.checksums = self._dict(summary.checksums)
         summary.labels = {self._one(dim): self._dict(it) for dim, it in summary.labels.items()}
-        summary.tile = summary.tile._replace(extents=self._dict(summary.tile.extents))
+        tile = summary.tile
+        summary.tile = tile._replace(extents=self._dict(tile.extents), cell=self._one(tile.cell))
         return summary
 
     def _one(self, value: T) -> T:

@@ -6,11 +6,9 @@ from collections.abc import Iterable, Iterator
 from itertools import groupby
 from pathlib import Path
 
-from saltpan.transfer._hdf5 import File, Id
+from saltpan.transfer._hdf5 import RENAMED, File, Id
 
 _DEEPEST = 16
-_RENAMED = "_nc4_non_coord_"
-"""netCDF puts this before the name of a variable that is named like another dimension."""
 
 
 def stored_elsewhere(path: Path, variables: Iterable[str]) -> dict[str, str]:
@@ -21,7 +19,7 @@ def stored_elsewhere(path: Path, variables: Iterable[str]) -> dict[str, str]:
             raise OSError(f"{str(path)!r} cannot be opened again; has it been moved?")
         for variable in variables:
             group, last = posixpath.split(variable)
-            for name in (variable, posixpath.join(group, _RENAMED + last)):
+            for name in (variable, posixpath.join(group, RENAMED + last)):
                 dataset = file.dataset(name)
                 if dataset and (file.mappings(dataset) or file.raw_files(dataset)):
                     found[variable] = name

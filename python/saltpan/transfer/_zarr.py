@@ -27,6 +27,10 @@ _DIMENSIONS_KEY = "_ARRAY_DIMENSIONS"
 _TYPES_KEY = "_nc_attribute_types"
 """JSON has one type of number, but that of a `scale_factor` decides the decoded values. So the root
 lists them, under a name that xarray hides."""
+_NCZARR_KEY = re.compile(r"_nczarr_\w+|_NCProperties", re.IGNORECASE)
+"""libnetcdf keeps its own records among the attributes, and hides them from its readers."""
+_NCZARR_SCALAR = ("_scalar_",), (1,)
+"""The axes and the shape with which libnetcdf stores a variable that has none."""
 _FRUGAL = {"async.concurrency": 1}
 """Tiles are already copied in parallel. By default each would have ten chunks in memory at once."""
 
@@ -71,7 +75,7 @@ def _describe(path: Path, held: Any, files: Any, drop: Collection[str]) -> Datas
         if isinstance(node, zarr.Array) and at not in drop:
             _check_chunk_names(files / at if at else files, node)
     members.append(("" if is_group else path.stem, root))
-    dropped = {at: dict(node.attrs) for at, node in members if at in drop}
+    dropped = {at: it for at, it in members if at in drop and isinstance(it, zarr.Array)}
     members = [(at, node) for at, node in members if at not in drop]
     types = root.attrs.get(_TYPES_KEY, {})
     attrs = {at: _typed(dict(node.attrs), types.get(at, {})) for at, node in members}
@@ -79,7 +83,8 @@ def _describe(path: Path, held: Any, files: Any, drop: Collection[str]) -> Datas
         [_variable(at, it, attrs[at]) for at, it in members if isinstance(it, zarr.Array)],
         {at: GroupMetadata(attrs[at]) for at, it in members if isinstance(it, zarr.Group)},
     )
-    dataset.hand_down_units(dropped)
+    for at, array in dropped.items():
+        dataset.note_dropped(at, _dims(array), dict(array.attrs))
     return dataset
 
 
@@ -152,6 +157,10 @@ def _has_zarr_files(folder: Any) -> bool:
 
 def _typed(attrs: dict[str, Any], types: dict[str, str]) -> dict[str, Any]:
     attrs.pop(_TYPES_KEY, None)
+    records = {key.lower(): attrs.pop(key) for key in [*attrs] if _NCZARR_KEY.fullmatch(key)}
+    with contextlib.suppress(AttributeError, KeyError, TypeError):
+        listed = records["_nczarr_attr"]["types"].items()
+        types = {name: it for name, it in listed if re.fullmatch(r"[<>|][iuf]\d", it)} | types
     for name in attrs.keys() & types.keys():
         with contextlib.suppress(OverflowError, TypeError, ValueError):
             typed = np.array(attrs[name], types[name])[()]
@@ -162,7 +171,7 @@ def _typed(attrs: dict[str, Any], types: dict[str, str]) -> dict[str, Any]:
 def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
     zarr_format = array.metadata.zarr_format
     dtype = fixed_width(array, array.shape) if array.dtype.kind in "OT" else array.dtype
-    dims = attrs.pop(_DIMENSIONS_KEY, None) or getattr(array.metadata, "dimension_names", None)
+    attrs.pop(_DIMENSIONS_KEY, None)
     if zarr_format == 2 and array.fill_value is not None:
         _add_fill(attrs, array.fill_value, dtype)
     elif "_FillValue" in attrs:
@@ -175,9 +184,15 @@ def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
     }
     if array.shards:
         storage["shards"] = list(array.shards)
+    if (_dims(array), array.shape) == _NCZARR_SCALAR:
+        return Variable(path, (), (), dtype, attrs, array[:].reshape(()), storage | {"chunks": []})
     data = Chunked(array, array.shape, array.chunks)
-    names = tuple(dims) if dims and None not in dims else None
-    return Variable(path, names, array.shape, dtype, attrs, data, storage)
+    return Variable(path, _dims(array), array.shape, dtype, attrs, data, storage)
+
+
+def _dims(array: Any) -> tuple[str, ...] | None:
+    dims = array.attrs.get(_DIMENSIONS_KEY) or getattr(array.metadata, "dimension_names", None)
+    return tuple(dims) if dims and None not in dims else None
 
 
 def _add_fill(attrs: dict[str, Any], fill: Any, dtype: np.dtype[Any]) -> None:

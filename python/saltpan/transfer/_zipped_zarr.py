@@ -21,6 +21,11 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
             archive = stack.enter_context(zipfile.ZipFile(path))
         except zipfile.BadZipFile:
             raise OSError(f"{str(path)!r} is a truncated or damaged zip; copy it again") from None
+        if odd := next((each for each in archive.namelist() if "\\" in each), None):
+            raise OSError(
+                f"{str(path)!r} has paths with backslashes, such as {odd}, which Zarr would pass "
+                "over; unpack it first, as `unzip` can"
+            )
         root = _root(zipfile.Path(archive), path)
         store = ZipStore(path, mode="r")
         store._sync_open()

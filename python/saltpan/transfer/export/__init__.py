@@ -78,6 +78,8 @@ def export_dataset(
         return []
     with choose() as (fixed, chosen):
         _formats.drop_misfit_fills(chosen)
+        if format != "netcdf4":
+            _formats.enums_as_flags(chosen)
         _subset.check_ranges(chosen, ranges or {})
         whole = _subset.narrowed(_subset.windowed(chosen), ranges or {})
         whole = _subset.stored_as(whole, chunks or {}, compress)

@@ -1,0 +1,79 @@
+"""A step that a restart repeats is stored once, however its files label it (XR30 to XR32)."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from saltpan.transfer import import_files
+from transfer.archives import save
+
+BY_NAME = {"from_name": {"time": r"part-(\d+)"}}
+
+
+def run(hours, time, units, value=0):
+    return xr.Dataset(
+        {"v": ("time", np.add(hours, value))}, {"time": ("time", time, {"units": units})}
+    )
+
+
+def other_epochs(hours, value):
+    day = hours[0] // 24
+    return run(hours, np.float32(hours / 24 - day), f"days since 2000-01-0{day + 1}", value)
+
+
+def last_bit(hours, value):
+    days = 730_000.01 + hours / 24
+    return run(hours, np.nextafter(days, 0) if value else days, "days since 0001-01-01", value)
+
+
+def other_types(hours, value):
+    return run(hours, (hours / 10).astype("f4" if value else "f8"), "seconds", value)
+
+
+def plain_seconds(hours, value):
+    return run(hours, hours * 3600.0, "seconds", value)
+
+
+def with_a_counter(hours, value):
+    counted = run(hours, np.arange(len(hours)), "1", value)
+    return counted.assign(date=("time", hours, {"units": "hours since 2000-01-01"}))
+
+
+@pytest.mark.parametrize(
+    ("make", "how"),
+    [
+        (other_epochs, {}),
+        (last_bit, {}),
+        (other_types, {}),
+        (plain_seconds, BY_NAME),
+        (with_a_counter, {}),
+    ],
+)
+def test_the_steps_that_a_restart_repeats_are_found(pool, tmp_path, make, how):
+    files = save(tmp_path, make(np.arange(48), 0), make(np.arange(24, 72), 100))
+    with pytest.raises(ValueError, match="repeats"):
+        import_files(pool, files, "run", along="time", **how)
+    import_files(pool, files, "run", along="time", overlap="last", **how)
+    assert pool.open("run/v")[:].tolist() == [*range(24), *range(124, 172)]
+    import_files(pool, files[:1], "grown", along="time", **how)
+    how = how | {"append": True, "overlap": "first", "recode": ["time"]}
+    import_files(pool, files[1:], "grown", along="time", **how)
+    assert pool.open("grown/v")[:].tolist() == [*range(48), *range(148, 172)]
+
+
+@pytest.mark.filterwarnings("ignore:time jumps")
+@pytest.mark.parametrize("steps", [1, 3])
+@pytest.mark.parametrize("first", [2.0**20, 2.0**23], ids=["fractions", "whole"])
+def test_steps_that_are_one_bit_apart_stay_apart(pool, tmp_path, steps, first):
+    numbers = np.arange(6).reshape(-1, steps)
+    times = np.float32(first + numbers * np.spacing(np.float32(first)))
+    parts = [run(*each, "hours since 1900-01-01") for each in zip(numbers, times, strict=True)]
+    import_files(pool, save(tmp_path, *parts), "run", along="time", overlap="last")
+    assert pool.open("run/v")[:].tolist() == [*range(6)]
+
+
+@pytest.mark.filterwarnings("ignore:.*goes backwards")
+def test_seconds_that_start_again_in_each_file_leave_the_order_to_the_names(pool, tmp_path):
+    files = save(tmp_path, run([0, 1], [0, 60], "seconds"), run([2, 3], [0, 60], "seconds"))
+    import_files(pool, files[::-1], "run", along="time", **BY_NAME)
+    assert pool.open("run/v")[:].tolist() == [0, 1, 2, 3]
