@@ -1,4 +1,4 @@
-# LBL6: a restored template refuses its tiles (open)
+# LBL6: a restored template refused its tiles (fixed in part)
 
 **Found by** an independent tester (a model).
 
@@ -6,8 +6,10 @@
 
 **Cause.** Since TOL9's fix, a restored variable counts as written unless the live one never was.
 
-**Fix.** None yet. Marking nothing lets tiles relabel restored zeros, which is worse. The directory would have to say which ranges were written at a snapshot's version.
+**Fix.** A variable whose fill value is NaN, or a mark for missing values other than zero, is not marked. No label can misplace a missing value.
 
-**Tests.** `tests/datasets/test_other_labels.py`: `a_restored_template_takes_tiles`, which is expected to fail.
+One that reads as zero is still marked, since marking nothing lets tiles relabel restored zeros. The directory cannot say which were written at a snapshot's version: of written zeros it stores only the newest stamp (`zeroed`), so that needs a new format.
+
+**Tests.** `tests/datasets/test_other_labels.py`: `a_restored_template_takes_tiles`, whose case `zeros` is expected to fail.
 
 **Cost.** None.

@@ -25,7 +25,7 @@ class Snapshot(Mapping[str, Array]):
     `Pool.snapshot` has no name, and is kept until it is closed, or dropped with all its arrays.
 
     It can be pickled, as can its arrays. Copies of a nameless one work while the original is kept;
-    afterwards they read the right bytes or raise `Unavailable`.
+    afterwards they read the right bytes or raise `Unavailable`; `NotFound` for a deleted array.
 
     Attributes:
         pool: The `Pool` that it is in.

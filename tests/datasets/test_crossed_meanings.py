@@ -180,6 +180,18 @@ def test_an_append_is_refused_only_by_a_last_moment_attribute_that_has_a_meaning
     assert pool.open("d/v").attrs[key] == "km"
 
 
+@pytest.mark.open_bug("DAT2", raises=saltpan.Refused)
+def test_an_append_lands_although_a_history_changes_before_every_commit(pool, monkeypatch):
+    def check_and_change(*args, check=_labels.Labels.check):
+        check(*args)
+        pool.open("d/v").attrs["history"] += "."
+
+    write_dataset(xr.Dataset({"v": ("t", [1.0], {"history": ""})}), "d", pool=pool)
+    monkeypatch.setattr(_labels.Labels, "check", check_and_change)
+    write_dataset(xr.Dataset({"v": ("t", [2.0])}), "d", append_dim="t", pool=pool)
+    assert pool.open("d/v")[:].tolist() == [1, 2]
+
+
 def test_a_write_sets_the_global_attributes_that_it_found_as_given(pool, monkeypatch):
     ours, theirs = days(0).assign_attrs(source="A"), days(0, value=2.0).assign_attrs(source="B")
     write_dataset(ours, "d", pool=pool)

@@ -7,7 +7,6 @@ import xarray as xr
 from saltpan.xarray import write_dataset
 
 
-@pytest.mark.open_bug("PYX11", raises=ValueError)
 @pytest.mark.parametrize("fill", [np.float32(1e20), 1e20], ids=["control", "double"])
 def test_a_step_can_follow_itself(pool, fill):
     step = xr.Dataset({"sst": ("time", np.ones(1, "f4"), {"_FillValue": fill})})

@@ -250,12 +250,17 @@ def test_regions_fill_in_bounds(pool, dropped):
 WHOLE = xr.Dataset({"v": (("t", "x"), np.ones((4, 4)))}, {"lon": ("x", [10.0, 20, 30, 40])})
 
 
-@pytest.mark.open_bug("LBL6", raises=ValueError)
+@pytest.mark.open_bug("LBL6", raises=ValueError, cases=["zeros"])
+@pytest.mark.parametrize(
+    "encoding",
+    [{}, {"dtype": "i2", "_FillValue": -1}, {"_FillValue": 0}],
+    ids=["nan", "mark", "zeros"],
+)
 @pytest.mark.parametrize("has_run", [False, True], ids=["control", "after_a_run"])
-def test_a_restored_template_takes_tiles(pool, has_run):
+def test_a_restored_template_takes_tiles(pool, has_run, encoding):
     region = {"t": slice(2), "x": slice(2)}
     template = WHOLE.chunk().assign_coords(lon=("x", np.zeros(4)))
-    write_dataset(template, "d", template=True, pool=pool)
+    write_dataset(template, "d", template=True, encoding={"v": encoding}, pool=pool)
     pool.create_snapshot("blank", "d")
     if has_run:
         write_dataset(WHOLE.isel(region), "d", region=region, pool=pool)

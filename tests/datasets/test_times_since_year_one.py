@@ -6,7 +6,6 @@ import xarray as xr
 from saltpan.xarray import write_dataset
 
 
-@pytest.mark.open_bug("PYX19", raises=ValueError)
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("attrs", [{"calendar": "standard"}, {}], ids=["control", "none"])
 def test_a_reanalysis_is_appended_to(stand_ins, pool, tmp_path, attrs):

@@ -170,7 +170,7 @@ def _open(
     pool: Pool | str | os.PathLike[str] | None,
     snapshot: Snapshot | str | None,
 ) -> tuple[_dataset.Dataset, Snapshot]:
-    name = group_name(name, group)
+    name = group_name(_as_given(name), group)
     if not isinstance(snapshot, Snapshot):
         pool = to_pool(pool)
         snapshot = pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot)
@@ -179,6 +179,14 @@ def _open(
     if group and name in snapshot:
         raise NotFound(f"{name!r} is an array, and no group; leave out `group=`")
     return _dataset.read(snapshot, name), snapshot
+
+
+def _as_given(name: Any) -> Any:
+    """`open_mfdataset` takes each name for a file's, and puts the working directory before it."""
+    caller: Any = sys._getframe()
+    while caller and caller.f_code.co_name != "open_mfdataset":
+        caller = caller.f_back
+    return os.path.relpath(name) if caller and os.path.isabs(name) else name
 
 
 def _decode(

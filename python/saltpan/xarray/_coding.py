@@ -7,6 +7,7 @@ they give is decoded again, as a reader would, and must equal what was given.
 
 from __future__ import annotations
 
+import contextlib
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -18,6 +19,7 @@ from xarray import conventions
 from xarray.core.common import contains_cftime_datetimes
 
 from saltpan import _cf
+from saltpan._encoding import encode_element
 from saltpan._masks import may_be_masked
 from saltpan.xarray._compat import decoding_times
 from saltpan.xarray._limits import Limits
@@ -67,8 +69,11 @@ class Codec:
         for key in _CODING_ATTRS:
             if key in _TIMES and (is_time(given) or not counts_time):
                 continue
-            if key in given.attrs and not _same(given.attrs[key], attrs.pop(key, ())):
+            if key not in given.attrs:
+                continue
+            if not _same(_as_read(given, key), _as_read(stored, key)):
                 raise ValueError(f"{path!r} is encoded with another {key}; decode it first")
+            attrs.pop(key, None)
         if not is_time(given):
             attrs = {key: value for key, value in attrs.items() if key not in _TIMES}
         is_given_packed, marks = any(key in given.attrs for key in _cf.PACKING), []
@@ -82,7 +87,7 @@ class Codec:
                 raise ValueError(f"{path!r} is encoded with another {packing[0]}; decode it first")
             for key in (key for key in _cf.MARKS if key in given.attrs):
                 attrs[key] = stored.attrs[key]
-                marks += list(np.ravel(given.attrs[key]))
+                marks += list(np.ravel(_as_read(given, key)))
         is_spelled = stored.dtype == "S1" and stored.ndim == given.ndim + 1
         characters = stored.shape[-1] if is_spelled else None
         return cls(
@@ -187,6 +192,8 @@ class Codec:
         # xarray reads several missing values, but writes only if there is one.
         marks = [np.ravel(encoding.pop(key))[0] for key in _cf.MARKS if key in encoding]
         encoding |= {"dtype": self.dtype, "_FillValue": marks[0] if marks else None}
+        if " since " in str(encoding.get("units")):
+            encoding.setdefault("calendar", "standard")  # xarray would write another than it reads.
         if values.dtype.kind in "iu" and self._is_packed():
             values = values.astype(float)
         elif values.dtype.kind == "f" and (self._is_packed() or self.dtype.itemsize > 4):
@@ -323,6 +330,15 @@ def _without_gaps(strings: NDArray[Any], fill: str | bytes) -> NDArray[Any]:
 def _as_python(objects: NDArray[Any]) -> NDArray[Any]:
     """Python compares an integer with a float exactly, where NumPy rounds it first."""
     return np.array([int(it) if isinstance(it, np.integer) else it for it in objects], object)
+
+
+def _as_read(variable: xr.Variable, key: str) -> Any:
+    """An attribute. Readers get the `_FillValue` of floats in their own type, as from a file."""
+    value = variable.attrs.get(key, ())
+    if key == "_FillValue" and variable.dtype.kind == "f":
+        with contextlib.suppress(TypeError, ValueError):
+            return np.frombuffer(encode_element(value, variable.dtype), variable.dtype)
+    return value
 
 
 def _marks_of(attrs: _cf.Attrs) -> tuple[Any, ...]:

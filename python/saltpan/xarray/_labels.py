@@ -5,7 +5,7 @@ from __future__ import annotations
 import contextlib
 import hashlib
 import math
-from collections.abc import Container, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Collection, Container, Hashable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import accumulate
@@ -273,6 +273,20 @@ def _look_up(pool: Pool, name: str, id: int) -> _native.ArrayInfo | None:
         if (info := pool._connection().open(name)).id == id:
             return info
     return None
+
+
+@contextlib.contextmanager
+def refusing_if_replaced(pool: Pool, name: str, seen: Collection[int]) -> Iterator[None]:
+    """`NotFound` would say that there is no dataset, where a write has only lost its arrays.
+
+    Those that it was planned with are `seen`. The error may also be about one of its inputs.
+    """
+    try:
+        yield
+    except NotFound as error:
+        if {*seen} <= {each.id for each in pool._arrays(name, with_attrs=False)}:
+            raise
+        raise _crossed(f"a variable of {name!r} was replaced or deleted") from error
 
 
 def _crossed(what: str) -> Refused:

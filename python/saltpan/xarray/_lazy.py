@@ -29,7 +29,8 @@ class Bounded(indexing.LazilyIndexedArray):
     def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
         _check_bounds(new_key, self.shape)
         parts = map(_plain_if_empty, new_key.tuple, self.shape)
-        return super()._updated_key(type(new_key)(tuple(parts)))
+        key = super()._updated_key(type(new_key)(tuple(parts)))
+        return type(key)(tuple(map(_plain_if_empty, key.tuple, self.array.shape)))
 
 
 def _plain_if_empty(part: Any, length: int) -> Any:

@@ -25,7 +25,7 @@ from saltpan.pool import Pool
 from saltpan.xarray import _coding, _meaning, _time_bounds
 from saltpan.xarray._backend import flat_variables
 from saltpan.xarray._coding import Codec, is_time
-from saltpan.xarray._labels import Given, Labels, Place
+from saltpan.xarray._labels import Given, Labels, Place, refusing_if_replaced
 from saltpan.xarray._values import Source
 from saltpan.xarray._writer import Writer
 
@@ -104,9 +104,10 @@ class SaltpanStore(WritableCFDataStore):
         """
         if clash := sorted(self._stored.keys() & (encoding or {}).keys()):
             raise ValueError(f"variable {clash[0]!r} already exists, but encoding was provided")
-        dataset = self._without_context(dataset, below or {}, writer.labels, encoding or {})
-        unlimited = _unlimited(dataset, unlimited_dims)
-        dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
+        with refusing_if_replaced(self.pool, self.name, self._shapes):
+            dataset = self._without_context(dataset, below or {}, writer.labels, encoding or {})
+            unlimited = _unlimited(dataset, unlimited_dims)
+            dataset.dump_to_store(self, writer=writer, encoding=encoding, unlimited_dims=unlimited)
 
     def store(
         self,

@@ -14,12 +14,13 @@ from xarray import conventions
 
 from saltpan import _cf
 from saltpan.xarray._coding import is_time
+from saltpan.xarray._meaning import naming
 
 
 def undecoded(dataset: xr.Dataset) -> Iterator[tuple[Any, Any]]:
     """The names of each decoded time that has such bounds, and of those."""
     for time, variable in dataset.variables.items():
-        for name in _cf.named(variable.attrs, _cf.BOUNDS):
+        for name in _cf.named(naming(variable), _cf.BOUNDS):
             if (
                 name in dataset.variables
                 and dataset[name].dtype.kind in "iufm"

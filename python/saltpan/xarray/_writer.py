@@ -18,7 +18,7 @@ from saltpan.errors import AlreadyExists, Conflict, Refused
 from saltpan.pool import Pool
 from saltpan.xarray._additions import Additions
 from saltpan.xarray._chunks import open_batch, store_chunks
-from saltpan.xarray._labels import Given, Labels, Place, Slices
+from saltpan.xarray._labels import Given, Labels, Place, Slices, refusing_if_replaced
 from saltpan.xarray._values import Source, Write
 
 _TAIL_LABELS = 16
@@ -106,6 +106,7 @@ class Writer:
         if not compute:
             self._keep_labels_with_values(template=template)
         with revision, contextlib.ExitStack() as stack:
+            stack.enter_context(refusing_if_replaced(self.pool, self._name, self.labels.seen))
             stage, new, extended = None, [], {}
             if staged or self.additions.has_new_nodes:
                 stage = stack.enter_context(
