@@ -7,13 +7,14 @@
 **Cause.** Each stand-in offered nine tenths of the same file system. Shares and reserves are parts of the sum, so none applied.
 
 **Fix.** `saltpan up` divides 80% of the disk's free space, with what the pool has taken, among the stand-ins on it. It writes that to the setting `flash_share` whenever it starts a stopped pool.
+Nodes that are added to a running pool join with as much as the others. `up` then divides the disk anew, and every running node follows its setting down, as far as leaves it 80% full.
 
 | Other option | Why not |
 |---|---|
 | Write `flash` itself | A later `up` could not tell it from the operator's. The replica's room would also grow to all that one node's `flash` leaves. |
-| Divide it anew when nodes are added | Tried. Running nodes keep their part, so new ones got half as much data, and `test_new_nodes_take_votes_and_a_share_of_the_data` failed. |
+| Divide it anew before new nodes join | Tried. The directory learns what a node offers only when it joins, so new ones got half as much data, and `test_new_nodes_take_votes_and_a_share_of_the_data` failed. |
 | Divide the disk's size | Most disks are partly full of other files, so the shares would still not apply. |
 
-**Tests.** `one_user_leaves_flash_for_the_next` and `stand_ins_offer_no_more_than_their_disk_has_free`, in `limits/test_limits_by_default.py`.
+**Tests.** `one_user_leaves_flash_for_the_next`, also `in_a_pool_that_has_grown`, and `stand_ins_offer_no_more_than_their_disk_has_free`, in `limits/test_limits_by_default.py`.
 
-**Cost.** A default pool takes at most 80% of what was free. A pool that grows while it runs offers more than the disk has until it restarts, and `up` says so. Files that others write later can still fill the disk.
+**Cost.** A default pool takes at most 80% of what was free. In a pool that has grown while it runs, the nodes keep the limits, but the directory goes by the old offers until they restart. So `status` may not name a user at their limit, and a node that restarts alone gets less data than the rest. Files that others write later can still fill the disk.

@@ -222,6 +222,7 @@ def stage(
     """
     if not name:
         raise ValueError('a dataset needs a name, such as "ocean"')
+    _native.check_not_staged(f"{name}/")
     home = resumable_home(pool, key) if key else f"{STAGING_PREFIX}/{secrets.token_hex(8)}"
     built = Stage(pool, home, name, group_of)
     built.revision = revision or built.revision

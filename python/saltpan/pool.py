@@ -109,6 +109,8 @@ class Pool(Client):
         elif shape is None:
             raise TypeError("an array needs a `shape`, or another that it is `like`")
         _dask.check_not_given_up()
+        if _checked_name(name).count("/") == 1:  # A deeper hidden name needs a stage that exists.
+            _native.check_not_staged(name)
         return self._create(name, shape, dtype, scratch=scratch, mode=mode, **given)
 
     def _create(
@@ -205,7 +207,7 @@ class Pool(Client):
             if unchanged_since is not None:
                 revision.expect_unchanged(old, unchanged_since)
             revision.delete(old)
-        revision.rename({_checked_name(old): _checked_name(new) for old, new in names.items()})
+        revision.rename({_checked_name(old): _lasting_name(new) for old, new in names.items()})
         revision.commit()
 
     def move(self, source: str, target: str) -> None:
@@ -461,6 +463,11 @@ def _checked_name(name: object) -> str:
     if not isinstance(name, str):
         raise TypeError(f"a name is a string such as 'ocean/temp', not {type(name).__name__}")
     return name
+
+
+def _lasting_name(name: object) -> str:
+    _native.check_not_staged(checked := _checked_name(name))
+    return checked
 
 
 def _checked_shape(shape: Any) -> list[int]:

@@ -11,7 +11,6 @@ from support import machines
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("ADM6")
 @pytest.mark.parametrize("forks", [True, False], ids=["two histories", "control"])
 def test_nodes_that_leave_a_history_delete_its_shards(forks):
     with machines(8) as cluster:

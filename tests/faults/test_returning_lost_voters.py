@@ -13,7 +13,6 @@ from support import machines
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("QRM3", shows="often")
 @pytest.mark.parametrize("case", ["restarted since", "control"])
 def test_status_names_a_voter_that_returns_with_lost_commits(case: str) -> None:
     with machines(5) as cluster:

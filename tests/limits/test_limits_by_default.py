@@ -101,8 +101,10 @@ def test_stand_ins_offer_no_more_than_their_disk_has_free(small_disk: None, publ
     subprocess.run(["fallocate", "--length", "500MiB", public_dir / "d/other"], check=True)
     with standins.running(2) as stand_ins:
         assert 300 < offered_mib() < 450
-        assert "until they restart" in stand_ins.command("up", "--nodes", 4).stdout
-        assert len({*stand_ins.counters("flash_capacity_bytes")}) == 1
+        stand_ins.command("up", "--nodes", 4)
+        standins.wait_until(lambda: 300 < offered_mib() < 450, "the running nodes to offer less")
+        offers = lambda: {*stand_ins.counters("flash_capacity_bytes")}  # noqa: E731
+        standins.wait_until(lambda: len(offers()) == 1, "all to offer the same")
         stand_ins.command("down")
         stand_ins.up()
         assert 300 < offered_mib() < 450
@@ -110,3 +112,12 @@ def test_stand_ins_offer_no_more_than_their_disk_has_free(small_disk: None, publ
         stand_ins.command("down")
         stand_ins.up()
         assert 700 < offered_mib() < 900
+
+
+def test_one_user_leaves_flash_for_the_next_in_a_pool_that_has_grown(small_disk: None) -> None:
+    with standins.running(3) as stand_ins:
+        stand_ins.command("up", "--nodes", 6)
+        standins.wait_until(lambda: stand_ins.total("flash_capacity_bytes") < 9e8, "smaller shares")
+        stand_ins.run(0, FILL, uid=60001)
+        stand_ins.run(1, 'pool.create("small", 3)[:] = 1', uid=60002)
+        assert stand_ins.connect().open("small")[:].tolist() == [1] * 3

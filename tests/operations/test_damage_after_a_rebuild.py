@@ -9,7 +9,6 @@ from standins import MIB, noise, wait_until
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("TOL14", shows="often")
 @pytest.mark.parametrize("hold_s", [0, 86400], ids=["control", "default hold"])
 def test_a_rebuilt_pool_is_healthy_once_damage_is_repaired(start_pool, hold_s):
     stand_ins = start_pool(5, "--set", f"rebuild_hold_s={hold_s}", "--set", "scrub_rest_s=1")

@@ -262,7 +262,6 @@ def test_the_drain_of_a_third_domains_last_node_is_turned_down(case: str) -> Non
         assert code != 0, printed
 
 
-@pytest.mark.open_bug("OPS10")
 @pytest.mark.parametrize("case", ["taken out", "control"])
 def test_a_first_drive_can_be_put_back(case: str) -> None:
     with machines(6) as cluster:
@@ -281,7 +280,8 @@ def test_a_first_drive_can_be_put_back(case: str) -> None:
         wait_until(cluster.is_protected, "the pool to start", 120)
         if case != "control" and not starts_with(second):
             pytest.fail("the node did not start without its first drive")
-        assert starts_with(first, second) or starts_with(second, first)
+        assert starts_with(first, second) == (case == "control"), "the newer replica is used"
+        assert case == "control" or starts_with(second, first)
 
 
 @pytest.mark.parametrize("lost", [np.s_[:, :100], np.s_[:500]], ids=["tile", "control"])

@@ -72,7 +72,7 @@ def test_a_dead_imports_flash_is_shown_and_then_freed_by_itself(stand_ins, pool)
     code = """
         from saltpan import _staging
         with _staging.stage(pool, "d") as stage:
-            pool.create(f"{stage.root}/v", 8 << 20, "u1")[:] = np.random.bytes(1)[0] | 1
+            pool._create(f"{stage.root}/v", 8 << 20, "u1")[:] = np.random.bytes(1)[0] | 1
             print("staged"), input()
     """
     builder = stand_ins.start(1, code)
@@ -83,8 +83,8 @@ def test_a_dead_imports_flash_is_shown_and_then_freed_by_itself(stand_ins, pool)
 
     # One that nobody holds goes, so the directory has looked at the live one too.
     pool.create_group(f"{_staging.RESUMABLE_PREFIX}key", mode=0o700)
-    pool.create(f"{_staging.RESUMABLE_PREFIX}key/new/v", 1)
-    pool.create(f"{STAGING_PREFIX}/zzz", 1)
+    pool._create(f"{_staging.RESUMABLE_PREFIX}key/new/v", 1, "f8")
+    pool._create(f"{STAGING_PREFIX}/zzz", 1, "f8")
     wait_until(lambda: f"{STAGING_PREFIX}/zzz" not in pool, "an abandoned claim to go")
     assert len(pool.list(STAGING_PREFIX)) == 2
     builder.kill()

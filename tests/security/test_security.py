@@ -527,7 +527,6 @@ def test_many_mappings_of_one_users_cache_do_not_stall_others(start_pool, as_use
     assert beside < 3 * alone + 3, (beside, alone)
 
 
-@pytest.mark.open_bug("SEC33", raises=AssertionError, shows="often")
 def test_many_mappings_of_one_users_workspace_do_not_stall_others(start_pool, as_user):
     """The node maps 16 chunks of a workspace at most. To map another it waits for the file's lock,
     which a program holds while it frees pages, and holds the lock on its own mappings meanwhile."""

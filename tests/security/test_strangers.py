@@ -178,7 +178,10 @@ def test_colleagues_take_turns_and_a_stranger_cannot_hold_them_up(stand_ins, be)
 def test_a_stranger_cannot_take_the_place_where_an_import_is_staged(be, kind):
     with be(STRANGER) as pool:
         name = f"{_staging.RESUMABLE_PREFIX}key"
-        pool.create(name, 1, mode=0o600) if kind == "array" else pool.create_group(name, mode=0o777)
+        if kind == "array":
+            pool._create(name, 1, "f8", mode=0o600)
+        else:
+            pool.create_group(name, mode=0o777)
     with be(OWNER) as pool:
         with contextlib.suppress(KeyboardInterrupt), _staging.stage(pool, "d", "key") as first:
             raise KeyboardInterrupt
@@ -190,9 +193,11 @@ def test_a_stranger_cannot_take_the_name_of_a_staged_variable(stand_ins, pool, s
     code = """
         import contextlib
         with contextlib.suppress(saltpan.PermissionDenied):
-            pool.create(sys.argv[1] + "/a", 1)
+            pool._create(sys.argv[1] + "/a", 1, "f8")
         with contextlib.suppress(saltpan.PermissionDenied):
-            pool.rename({pool.create("b", 1).name: sys.argv[1] + "/b"})
+            revision = saltpan._revision.Revision(pool)
+            revision.rename({pool.create("b", 1).name: sys.argv[1] + "/b"})
+            revision.commit()
     """
     with _staging.stage(pool, "d") as stage:
         stand_ins.run(1, code, stage.root, uid=second_user)

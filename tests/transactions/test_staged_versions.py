@@ -7,6 +7,7 @@ import xarray as xr
 
 import saltpan
 from saltpan import _staging, housekeeping
+from saltpan._revision import Revision
 from saltpan.array import Array, Pin
 from saltpan.housekeeping import _from_snapshot
 from saltpan.xarray import write_dataset
@@ -83,6 +84,7 @@ def test_a_snapshot_stays_readable_after_its_array_has_had_a_hidden_name(pool):
     pool.create("a", 1)[:] = 1
     snapshot = pool.create_snapshot("before")
     with _staging.stage(pool, "a") as stage:
-        pool.rename({"a": stage.root})
-        pool.rename({stage.root: "a"})
+        for names in ({"a": stage.root}, {stage.root: "a"}):
+            (revision := Revision(pool)).rename(names)
+            revision.commit()
     assert snapshot["a"][:].tolist() == [1]

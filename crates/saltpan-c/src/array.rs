@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char, c_int, c_uint};
 use std::ptr::null;
 
 use saltpan_client::Pool;
-use saltpan_proto::{ArrayInfo, ArraySpec, Error, Result};
+use saltpan_proto::{ArrayInfo, ArraySpec, Error, Result, check_not_staged};
 
 use crate::argument::{Out, give_shape, items, required, text, unsigned};
 use crate::status::{c_string, status};
@@ -125,6 +125,7 @@ unsafe extern "C" fn saltpan_create_filled(
             fill,
             ..ArraySpec::of_bytes(name, &[])
         };
+        check_not_staged(name)?;
         let info = match pool.create(spec.clone(), None) {
             Err(Error::AlreadyExists(_)) if flags & EXIST_OK != 0 => open_alike(pool, &spec),
             created => created,

@@ -32,7 +32,6 @@ mod words;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use saltpan_node::Config;
 
 use crate::args::{Args, Command};
 use crate::target::Target;
@@ -58,7 +57,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         }
         Command::Run(args) => run::run(&target, args),
         Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
-        Command::Node { config } => saltpan_node::run(&Config::load(&config)?),
+        Command::Node { config } => saltpan_node::run(&config),
         Command::Init { config } => founding::init(&config),
         Command::Key(args) => key::run(&target, &args),
         Command::MoveNode { node, address } => moving::move_node(&target, node, &address),

@@ -1,7 +1,7 @@
 //! Making, finding and moving arrays and groups.
 
-use saltpan_proto::check_name;
 use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::{check_name, check_not_staged};
 
 use crate::team::guard;
 use crate::wire::unpack;
@@ -64,7 +64,7 @@ impl Pool {
     /// `unchanged_since`, it fails if any of that has been made, changed or written later.
     pub fn rename(&self, from: &str, to: &str, unchanged_since: Option<Version>) -> Result<()> {
         let (from, to) = (from.trim_end_matches('/'), to.trim_end_matches('/'));
-        check_name(from).and(check_name(to))?;
+        check_name(from).and(check_name(to)).and(check_not_staged(to))?;
         if from == to {
             return Err(Error::AlreadyExists(format!("{to:?} is its name now; choose another")));
         }

@@ -287,6 +287,17 @@ impl Control {
         Some((Incarnation(view.committed.epoch_start()), unix_time_s))
     }
 
+    /// Whether an incarnation began after more rebuilds than this node's history has had.
+    pub fn is_of_later_rebuild(&self, incarnation: Incarnation) -> bool {
+        incarnation.0 >= self.shared.view.lock().committed.epoch_end()
+    }
+
+    /// The members that were last heard with another history of the directory than this node's.
+    pub fn members_of_other_histories(&self) -> Vec<NodeId> {
+        let view = self.shared.view.lock();
+        self.shared.histories.lock().rival_members(&view)
+    }
+
     /// The newest membership that this node has seen, also before its last restart.
     pub fn last_membership(&self) -> Membership {
         self.shared.view.lock().membership.clone()

@@ -1,7 +1,9 @@
 //! The gate through which all news of the directory passes. It carries out what [`crate::rivals`] rules.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use saltpan_proto::{Incarnation, NodeId};
 use tokio::time::Instant;
 
 use crate::Config;
@@ -20,6 +22,8 @@ pub(crate) struct Histories {
     members_up: usize,
     /// The last that was heard, and what to tell the operator.
     rival: Option<(Instant, String)>,
+    /// The members that spoke for one, each with the incarnation that was on record then.
+    rival_members: BTreeMap<NodeId, Incarnation>,
     live_rival_at: Option<Instant>,
     successor_at: Option<Instant>,
     logged_at: Option<Instant>,
@@ -30,6 +34,14 @@ pub(crate) struct Histories {
 impl Histories {
     pub fn count_members(&mut self, view: &PoolView) {
         self.members_up = view.membership.members.values().filter(|it| is_up(it)).count();
+    }
+
+    /// Those that have not joined since.
+    pub fn rival_members(&self, view: &PoolView) -> Vec<NodeId> {
+        let on_record = |node| view.membership.members.get(node).map(|it| it.incarnation);
+        let unchanged =
+            self.rival_members.iter().filter(|&(node, &then)| on_record(node) == Some(then));
+        unchanged.map(|(&node, _)| node).collect()
     }
 
     pub fn hears_live_rival(&self) -> bool {
@@ -71,7 +83,17 @@ impl Histories {
         other: &Standing,
         is_news: impl FnOnce(&mut PoolView) -> bool,
     ) -> Ruling {
-        let ruling = judge(view, &self.standing(own, view), other);
+        let standing = self.standing(own, view);
+        let ruling = judge(view, &standing, other);
+        // A copy of a member calls from another address, and says nothing about the original.
+        if let Some(member) = view.membership.members.get(&other.node)
+            && member.address == other.address
+        {
+            match ruling == Ruling::Ignore && standing.is_forked_from(other) {
+                true => self.rival_members.insert(other.node, member.incarnation),
+                false => self.rival_members.remove(&other.node),
+            };
+        }
         match ruling {
             Ruling::Accept => {
                 if is_news(view) {

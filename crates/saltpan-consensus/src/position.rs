@@ -36,6 +36,11 @@ impl Position {
         self.epoch() << EPOCH_SHIFT
     }
 
+    /// Where the next epoch would start.
+    pub(crate) fn epoch_end(self) -> u64 {
+        self.epoch_start().saturating_add(1 << EPOCH_SHIFT)
+    }
+
     /// Where a directory that is rebuilt on `node` starts: beyond all that this epoch could reach.
     pub(crate) fn next_epoch(self, node: NodeId) -> Option<Self> {
         let rebuilds = (self.epoch() >> EPOCH_NODE_BITS) + 1;

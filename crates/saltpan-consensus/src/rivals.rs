@@ -33,6 +33,10 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
+    pub fn is_forked_from(&self, other: &Self) -> bool {
+        self.history().is_forked_from(other.history())
+    }
+
     fn history(&self) -> History<'_> {
         History { lineage: &self.lineage, committed: self.committed }
     }

@@ -96,6 +96,9 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
     counters.insert("flash_capacity_bytes".into(), node.offered_flash_bytes());
     counters.insert(NO_DRIVE.into(), node.store.has_no_drive().into());
     counters.insert("directory_only".into(), node.config.is_directory_only.into());
+    let rivals = node.control.members_of_other_histories();
+    counters
+        .extend(rivals.into_iter().map(|id| (saltpan_proto::status::other_history_counter(id), 1)));
     let membership = node.roster.membership();
     let up = membership.members.values().filter(|member| member.state == NodeState::Up);
     counters.insert("nodes_known_up".into(), up.count() as u64);

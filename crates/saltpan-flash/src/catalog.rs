@@ -94,6 +94,10 @@ impl Catalog {
         self.drives.usable_share(self.capacity_bytes)
     }
 
+    pub fn lower_capacity(&mut self, bytes: u64) {
+        self.capacity_bytes = self.capacity_bytes.min(bytes);
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.used_bytes - self.drives.abandoned_bytes()
     }

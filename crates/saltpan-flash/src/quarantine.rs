@@ -1,7 +1,7 @@
 //! Shards that have failed a read, or whose file is lost. None is deleted for that: the failure may
 //! pass, and the other holders may be failing too. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use saltpan_runtime::Counter;
@@ -65,6 +65,8 @@ pub struct Quarantine {
     suspects: BTreeMap<SlotId, Backoff>,
     /// Each with its bytes. All are suspects too.
     quarantined: BTreeMap<SlotId, u64>,
+    /// Those of them that are garbage, which `count` leaves out.
+    unneeded: BTreeSet<SlotId>,
     bytes: u64,
     count: Counter,
 }
@@ -72,7 +74,8 @@ pub struct Quarantine {
 impl Quarantine {
     pub fn new(count: Counter) -> Self {
         count.set(0);
-        Self { suspects: BTreeMap::new(), quarantined: BTreeMap::new(), bytes: 0, count }
+        let (suspects, quarantined, unneeded) = Default::default();
+        Self { suspects, quarantined, unneeded, bytes: 0, count }
     }
 
     /// Returns how long the shard has been a suspect.
@@ -85,17 +88,28 @@ impl Quarantine {
         self.suspect(id, now);
         let is_new = self.quarantined.insert(id, bytes).is_none();
         self.bytes += if is_new { bytes } else { 0 };
-        self.count.set(self.quarantined.len() as u64);
+        self.publish();
         is_new
     }
 
     /// Clears a shard of suspicion, and returns whether it was quarantined.
     pub fn remove(&mut self, id: SlotId) -> bool {
         self.suspects.remove(&id);
+        self.unneeded.remove(&id);
         let bytes = self.quarantined.remove(&id);
         self.bytes -= bytes.unwrap_or(0);
-        self.count.set(self.quarantined.len() as u64);
+        self.publish();
         bytes.is_some()
+    }
+
+    /// If the shard is quarantined, it stays so, but no longer awaits repair.
+    pub fn note_unneeded(&mut self, id: SlotId) {
+        self.unneeded.extend(self.contains(id).then_some(id));
+        self.publish();
+    }
+
+    fn publish(&self) {
+        self.count.set((self.quarantined.len() - self.unneeded.len()) as u64);
     }
 
     pub fn is_suspect(&self, id: SlotId) -> bool {

@@ -161,6 +161,19 @@ impl ShardStore {
         self.0.catalog.lock().capacity_bytes()
     }
 
+    /// Takes the place of [`StoreConfig::capacity_bytes`] if it is less. No shard is deleted for it.
+    pub fn lower_capacity(&self, bytes: u64) {
+        self.0.catalog.lock().lower_capacity(bytes);
+    }
+
+    /// Says that a shard is garbage, though it is kept. Damage to it then calls for no repair.
+    pub fn note_unneeded(&self, key: ShardKey) {
+        let mut catalog = self.0.catalog.lock();
+        if let Some(id) = catalog.find(key) {
+            catalog.quarantine.note_unneeded(id);
+        }
+    }
+
     /// The shards that have stopped counting as copies since the last call.
     pub fn take_damaged(&self) -> Vec<ShardKey> {
         self.0.catalog.lock().take_damaged()

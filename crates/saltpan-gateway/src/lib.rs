@@ -24,6 +24,7 @@ mod readers;
 mod session;
 mod shared_memory;
 mod slots;
+mod stalls;
 mod suspects;
 mod teams;
 mod threads;

@@ -41,12 +41,14 @@ impl Drives {
     /// Turns down directories that are in use, someone else's, or in the wrong order. Changes nothing.
     pub fn check(config: &Config, pool: PoolId) -> Result<()> {
         config.dir.check_apart()?;
-        FlashDir::open_unchanged(config.dir.first(), pool, config.id)?;
+        let first = FlashDir::open_unchanged(config.dir.first(), pool, config.id)?;
+        // A first drive that was away for a while has a replica too, which is out of date.
+        let first_written_at = first.and_then(|dir| dir.replica_written_at());
         for path in &config.dir.all()[1..] {
             match FlashDir::open_unchanged(path, pool, config.id) {
                 Err(error) if is_drive_failure(&error) => {}
                 opened => ensure!(
-                    !opened?.is_some_and(|dir| dir.has_replica()),
+                    opened?.and_then(|dir| dir.replica_written_at()) <= first_written_at,
                     "{} has this node's range directory; make it the first of `dir`",
                     path.display()
                 ),

@@ -5,7 +5,7 @@ use std::io::{ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, accessat};
@@ -134,8 +134,11 @@ impl FlashDir {
         })
     }
 
-    pub(crate) fn has_replica(&self) -> bool {
-        fs::read_dir(self.path.join(REPLICA)).is_ok_and(|mut files| files.next().is_some())
+    /// When its replica of the range directory was last written, if it has one.
+    pub(crate) fn replica_written_at(&self) -> Option<SystemTime> {
+        let files = fs::read_dir(self.path.join(REPLICA)).ok()?;
+        let written_at = |file: std::io::Result<fs::DirEntry>| file?.metadata()?.modified();
+        files.map(|file| written_at(file).unwrap_or(SystemTime::UNIX_EPOCH)).max()
     }
 
     pub(crate) fn device(&self) -> Result<u64> {

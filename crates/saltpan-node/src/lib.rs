@@ -6,6 +6,7 @@ mod daemon;
 mod dirs;
 mod drives;
 mod flash_dir;
+mod flash_share;
 mod key_file;
 mod mark;
 mod offline;

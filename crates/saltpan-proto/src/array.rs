@@ -247,6 +247,16 @@ pub fn check_name(name: &str) -> Result<()> {
     Err(Error::BadValue(format!("bad name {shown:?}: {problem}; use one like \"ocean/temp\"")))
 }
 
+/// Turns down a hidden name as the place for a user's data, since the pool deletes what is left there.
+pub fn check_not_staged(name: &str) -> Result<()> {
+    if name.starts_with(STAGING_PREFIX) {
+        return Err(Error::BadValue(format!(
+            "{name:?} is a name for unfinished writes, which the pool deletes; choose another"
+        )));
+    }
+    Ok(())
+}
+
 /// An array at one version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArrayInfo {

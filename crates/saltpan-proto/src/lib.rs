@@ -28,7 +28,8 @@ mod transaction;
 
 pub use array::{
     Access, ArrayInfo, ArraySpec, CatalogChange, Fill, MAX_NAME_BYTES, PASSING_PREFIX,
-    STAGING_PREFIX, SnapshotInfo, User, check_dims, check_name, check_name_length, dims_bytes,
+    STAGING_PREFIX, SnapshotInfo, User, check_dims, check_name, check_name_length,
+    check_not_staged, dims_bytes,
 };
 pub use doubt::Doubt;
 pub use error::{Conflict, Error, Reason, Result};

@@ -15,6 +15,11 @@ use crate::{NodeId, TxnId, Version};
 /// The counter of a [`NodeReport`] that is 1 if all of its drives have failed.
 pub const NO_DRIVE: &str = "flash_has_no_drive";
 
+/// The counter by which a node says that this member has another history of the directory.
+pub fn other_history_counter(member: NodeId) -> String {
+    format!("other_history_on_node_{member}")
+}
+
 /// The whole pool, as one node can see it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PoolStatus {

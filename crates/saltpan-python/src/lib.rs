@@ -33,6 +33,12 @@ fn default_mode() -> u16 {
     saltpan_client::default_mode()
 }
 
+#[pyfunction]
+fn check_not_staged(name: &str) -> PyResult<()> {
+    saltpan_proto::check_not_staged(name)
+        .map_err(|error| pyo3::exceptions::PyValueError::new_err(error.to_string()))
+}
+
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     saltpan_client::set_interrupt_check(call::interrupted);
@@ -53,6 +59,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(call::limit_restart_wait, module)?)?;
     module.add_function(wrap_pyfunction!(call::check_service, module)?)?;
     module.add_function(wrap_pyfunction!(call::watch_trouble, module)?)?;
+    module.add_function(wrap_pyfunction!(check_not_staged, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(export::deflate, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;

@@ -104,7 +104,7 @@ class Receipts:
         record = self._record_stem + secrets.token_hex(8)
         with contextlib.suppress(Error, KeyboardInterrupt):  # It is too late to run it again.
             if self._needs_record:
-                self._pool.create(record, 0, "u1", attrs={"start": self._start}, mode=0o600)
+                self._pool._create(record, 0, "u1", attrs={"start": self._start}, mode=0o600)
             for name in self._receipts:
                 self._pool.delete(name)
             if self._needs_record:

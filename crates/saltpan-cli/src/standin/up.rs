@@ -68,13 +68,24 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
         _ => StandIns::open(&dir)?,
     };
     let no_copy = copies::exclude(&pool)?;
+    let grows = args.nodes.is_some_and(|count| count as usize > pool.nodes.len())
+        && pool.running().count() > 0;
     let stopped = prepare(&mut pool, args)?;
     let mut started = start(&mut pool, stopped)?;
     drop((locks, no_copy));
     // A directory of fewer than five voters waits for this word. The layout lists the whole pool.
     let nodes = pool.nodes.iter().map(|node| node.id);
     let word = if is_new { Resume::default() } else { Resume::with_all_of(nodes) };
-    ready::wait(&pool, &mut started, args.node, &word)
+    let ready = ready::wait(&pool, &mut started, args.node, &word);
+    ready.and(if grows { divide_disks_anew(&dir) } else { Ok(()) })
+}
+
+/// Running nodes follow their `flash_share` down.
+fn divide_disks_anew(dir: &Path) -> Result<()> {
+    let _locks = layout::lock(dir)?;
+    let mut pool = StandIns::open(dir)?;
+    disk_shares::divide(&mut pool.nodes);
+    pool.nodes.iter().try_for_each(|node| pool.save(node))
 }
 
 /// Starts these nodes at addresses that are on record. A port may be taken at the last moment.
@@ -128,9 +139,8 @@ fn prepare(pool: &mut StandIns, args: &UpArgs) -> Result<Vec<NodeId>> {
     if pool.running().count() == 0 {
         disk_shares::divide(&mut pool.nodes);
     } else if count > present && like.flash.is_none() {
-        // Data is spread by what the nodes offer, and a running one cannot offer less.
+        // Data is spread by what the nodes offered when they joined, so new ones join with as much.
         pool.nodes[present as usize..].iter_mut().for_each(|it| it.flash_share = like.flash_share);
-        println!("note: the nodes offer more than the disk has free, until they restart together");
     }
     pool.make_subdirectories()?;
     cap_memory(pool, pool_id, &stopped);

@@ -202,6 +202,12 @@ impl Report {
         let in_use =
             BTreeSet::from_iter(self.nodes.iter().filter(|it| it.answering).map(|it| &it.address));
         let is_replaced = |node: &Node| !node.answering && in_use.contains(&node.address);
+        let has_other_history = |node: &Node| {
+            let counter = saltpan_proto::status::other_history_counter(node.id);
+            !node.state.serves()
+                && self.nodes.iter().any(|it| it.state.serves() && it.counter(&counter) > 0)
+        };
+        let is_shut_out = |node: &Node| is_blocked(node) || has_other_history(node);
         let mut complain = |affected: &dyn Fn(&Node) -> bool, what: &str| {
             let ids = Vec::from_iter(self.nodes.iter().filter(|it| affected(it)).map(|it| it.id));
             if !ids.is_empty() {
@@ -213,7 +219,11 @@ impl Report {
             "running, but down because the others cannot connect to them: open the port in the firewall, and check `address` and `listen`",
         );
         complain(
-            &|node| node.state == NodeState::Joining && !is_blocked(node),
+            &has_other_history,
+            "kept out by another history of the directory, which may have commits that the pool lacks: see \"Two histories\" in the runbook",
+        );
+        complain(
+            &|node| node.state == NodeState::Joining && !is_shut_out(node),
             "still joining: give them a moment",
         );
         complain(
@@ -221,7 +231,7 @@ impl Report {
             "down, and another node has taken the address: retire with `saltpan drain`, or record a new one with `saltpan move-node`",
         );
         complain(
-            &|node| node.state == NodeState::Down && !is_blocked(node) && !is_replaced(node),
+            &|node| node.state == NodeState::Down && !is_shut_out(node) && !is_replaced(node),
             "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
         );
         complain(

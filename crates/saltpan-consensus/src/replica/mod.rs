@@ -11,6 +11,7 @@ mod hand_over;
 mod held_answers;
 mod leader;
 mod log;
+mod parsing;
 mod queries;
 mod raft_node;
 mod snapshots;

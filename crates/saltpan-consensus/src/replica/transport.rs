@@ -94,8 +94,7 @@ impl Transport {
         }
         raft.recorded = raft.recorded.max(envelope.recorded);
         for bytes in &envelope.messages {
-            // Parsed by copying, so that an entry does not keep a whole network buffer alive.
-            let Ok(mut message) = Message::parse_from_bytes(bytes) else { continue };
+            let Ok(mut message) = super::parsing::message(bytes) else { continue };
             let is_addressed = message.from == from && message.to == raft.raw.raft.id;
             if !is_addressed || !is_safe(raft, &message, has_room) {
                 continue;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_consensus::Freshness;
-use saltpan_proto::directory::{Answer, Command, Query, SeriesVerdict, Verdict};
-use saltpan_proto::{Garbage, Incarnation, Result, Series, SeriesKey, ShardKey};
+use saltpan_proto::directory::{Answer, Command, Membership, Query, SeriesVerdict, Verdict};
+use saltpan_proto::{Garbage, Incarnation, Result, Series, SeriesKey, ShardKey, TxnId};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 use tracing::{debug, warn};
@@ -56,7 +56,9 @@ pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
     let is_held = |key: &ShardKey| {
         !key.placed_by.is_read_only() && first_incarnation.is_some_and(|it| may_be_older(key, it))
     };
-    garbage.iter().filter(|key| !is_held(key)).for_each(|&key| node.delete_shard(key));
+    for &key in garbage {
+        if is_held(&key) { node.store.note_unneeded(key) } else { node.delete_shard(key) }
+    }
 }
 
 /// The first incarnation since the last rebuild, while the hold after that lasts.
@@ -67,7 +69,7 @@ fn recent_rebuild(node: &Node) -> Option<Incarnation> {
 }
 
 pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
-    let mut unreported = Vec::new();
+    let (mut unreported, started) = (Vec::new(), node.host.now());
     loop {
         sleep(RECONCILE_EVERY).await;
         let (damaged, now) = (node.store.take_damaged(), node.host.now());
@@ -96,9 +98,40 @@ pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
             let freshness = Freshness::AtLeast(node.pins.newest_known());
             let undecided =
                 reconcile(&node, keys, freshness).await.unwrap_or_else(|_| keys.to_vec());
+            if let Err(error) = delete_abandoned(&node, &undecided, now - started).await {
+                debug!(%error, "the shards of another history are kept for now");
+            }
             node.garbage_candidates.ask_at(undecided, node.host.now() + ASKED_AGAIN_AFTER);
         }
     }
+}
+
+/// Deletes those of the `undecided` that an incarnation placed which this history never had. The
+/// directory would wait for its end for ever.
+///
+/// Only an operator takes a node out of a later rebuild's history. Other histories are given up when
+/// voters are declared lost, which may be a mistake, so their shards are held as after a rebuild.
+async fn delete_abandoned(node: &Node, undecided: &[SeriesKey], uptime: Duration) -> Result<()> {
+    let is_abandoned = |key: &SeriesKey, membership: &Membership| {
+        let TxnId { node: writer, incarnation, .. } = key.placed_by;
+        !key.placed_by.is_read_only()
+            && membership.members.get(&writer).is_none_or(|it| it.incarnation < incarnation)
+            && (node.control.is_of_later_rebuild(incarnation) || uptime >= node.config.rebuild_hold)
+    };
+    let known = node.roster.membership();
+    let suspects = undecided.iter().filter(|key| is_abandoned(key, &known));
+    // Listed before the question, so that an incarnation of this history is in the answer.
+    let suspects =
+        Vec::from_iter(suspects.map(|&key| (key, held(node, key, 0..Series::MAX_EXTENTS))));
+    if suspects.iter().all(|(_, shards)| shards.is_empty()) {
+        return Ok(());
+    }
+    let answer = node.control.ask(Query::Membership, Freshness::Newest, DIRECTORY_TIMEOUT).await?;
+    let newest = unpack!(answer, Answer::Membership(it) => it)?;
+    for (_, shards) in suspects.iter().filter(|(key, _)| is_abandoned(key, &newest)) {
+        delete(node, shards);
+    }
+    Ok(())
 }
 
 /// Acts on the directory's verdicts, and returns the keys that it must be asked about again.

@@ -212,3 +212,15 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         _ => Err(Error::BadValue("Hello may be said only once".into())),
     }
 }
+
+/// The slot of its workspace that a call has the node read or write.
+pub(super) fn workspace_slot(call: &Call) -> Option<u32> {
+    match *call {
+        Call::Load { slot, .. }
+        | Call::Store { slot, .. }
+        | Call::Gather { slot, .. }
+        | Call::Scatter { slot, .. }
+        | Call::Salvage { slot, .. } => Some(slot),
+        _ => None,
+    }
+}

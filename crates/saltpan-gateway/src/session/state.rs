@@ -140,6 +140,13 @@ impl Session {
         self.attachment.allowance.borrow().slots
     }
 
+    /// Waits while the user has stalled the node too much for it to map this slot.
+    pub async fn wait_to_map(&self, slot: u32) {
+        if !self.user.operator && !self.workspace.has_mapped(slot) {
+            self.slots.stalls.admit(|| self.share.threads.is_shared()).await;
+        }
+    }
+
     /// Call [`Self::make_room_in`] before touching it.
     pub fn workspace_slot(&self, slot: u32) -> Result<Slot> {
         let found = self.workspace.slot(slot)?;

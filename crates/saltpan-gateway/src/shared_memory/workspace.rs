@@ -61,6 +61,12 @@ impl Workspace {
         super::free(&self.file, 0..ARENA_BYTES);
     }
 
+    /// Whether [`Self::slot`] needs no new mapping for it.
+    pub fn has_mapped(&self, slot: u32) -> bool {
+        let number = u64::from(slot) * BLOCK_BYTES / CHUNK_BYTES;
+        self.chunks.lock().iter().any(|&(mapped, _)| mapped == number)
+    }
+
     pub fn slot(&self, slot: u32) -> Result<Slot> {
         let offset = u64::from(slot) * BLOCK_BYTES;
         if offset >= ARENA_BYTES {
@@ -79,11 +85,12 @@ impl Workspace {
             Some((_, chunk)) => chunk,
             None => {
                 let start = number * CHUNK_BYTES;
-                Arc::new(Mapping::new(&self.file, start..start + CHUNK_BYTES)?)
+                let map = || Mapping::new(&self.file, start..start + CHUNK_BYTES);
+                Arc::new(self.user.stalls.count(map)?)
             }
         };
         if chunks.len() == MAX_CHUNKS {
-            chunks.pop_front();
+            self.user.stalls.count(|| drop(chunks.pop_front()));
         }
         chunks.push_back((number, chunk.clone()));
         Ok(chunk)
@@ -92,6 +99,7 @@ impl Workspace {
 
 impl Drop for Workspace {
     fn drop(&mut self) {
+        self.user.stalls.count(|| self.chunks.get_mut().clear());
         drop(self.user.expose(*self.counted_bytes.get_mut()));
         self.user.recount(*self.counted_bytes.get_mut(), 0);
     }
