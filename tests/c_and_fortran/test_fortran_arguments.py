@@ -37,3 +37,11 @@ def test_an_associated_row_is_saved_or_refused(stand_ins, pool, public_dir, valu
     job = stand_ins.command("exec", "--node", 0, "--", public_dir / "job", check=False)
     if not (values in ("row", "all") and job.returncode and "contiguous" in job.stderr):
         assert pool.open("a")[:].tolist() == [2, 5, 8, 11]
+
+
+@pytest.mark.parametrize("lenient", ["-O2", "-fallow-argument-mismatch"])
+def test_default_integers_of_eight_bytes_never_reach_the_library(tmp_path, lenient):
+    flags = subprocess.check_output([COMMAND, "flags", "--fortran"], text=True).split()
+    command = ["gfortran", "-fsyntax-only", "-fdefault-integer-8", lenient, *flags]
+    build = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert build.returncode != 0 and "Type mismatch" in build.stderr

@@ -139,7 +139,8 @@ saltpan_status saltpan_set_attr_text(saltpan_pool *pool, const char *name, const
                                      const char *text);
 
 /* Gives an attribute as JSON, with a zero at its end, and its length without that. If `room_bytes`
- * is 0 it gives only the length. Too little room is SALTPAN_BAD_VALUE. */
+ * is 0 it gives only the length. Too little room is SALTPAN_BAD_VALUE. Numbers that JSON lacks are
+ * spelled NaN, Infinity and -Infinity, which saltpan_set_attr takes too. */
 saltpan_status saltpan_get_attr(saltpan_pool *pool, const char *name, const char *key, char *json,
                                 size_t room_bytes, size_t *length);
 

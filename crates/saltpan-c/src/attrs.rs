@@ -4,7 +4,9 @@ use std::ffi::{c_char, c_int};
 
 use indexmap::IndexMap;
 use saltpan_client::{Pool, team};
+use saltpan_files::untagged_json;
 use saltpan_proto::{ArrayId, Conflict, Edit, Error, Expected, Reason, Result, Revision};
+use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 
 use crate::argument::{Out, buffer, give, required, text};
@@ -31,6 +33,40 @@ fn parse(name: &str, attrs: &str) -> Result<Attrs> {
 
 fn not_json(why: serde_json::Error) -> Error {
     Error::BadValue(format!("the value is not JSON: {why}"))
+}
+
+/// A value without Python's tags, and with no more escapes than JSON needs. The rest keeps its exact text.
+fn plain(json: &str) -> String {
+    let scalar = |json: &str| match serde_json::from_str::<String>(json) {
+        Ok(text) => Some(Value::from(text).to_string()),
+        Err(_) => untagged_json(json),
+    };
+    let items: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+    let (mut plain, mut copied) = (String::new(), 0);
+    for item in items.iter().map(|item| item.get()) {
+        let Some(changed) = scalar(item) else { continue };
+        let start = item.as_ptr().addr() - json.as_ptr().addr();
+        plain.extend([&json[copied..start], &changed]);
+        copied = start + item.len();
+    }
+    scalar(json).unwrap_or_else(|| plain + &json[copied..])
+}
+
+/// Takes JSON, and the numbers that [`plain`] spells although JSON lacks them, alone or in a row.
+fn stored(json: &str) -> Result<Box<RawValue>> {
+    let tag = |item: &str| match item.trim() {
+        word @ ("NaN" | "Infinity" | "-Infinity") => {
+            format!(r#"{{"$numpy": ["float", "{word}"]}}"#)
+        }
+        _ => item.into(),
+    };
+    serde_json::from_str(json).or_else(|why| {
+        let tagged = match json.trim().strip_prefix('[').and_then(|it| it.strip_suffix(']')) {
+            Some(row) => format!("[{}]", Vec::from_iter(row.split(',').map(tag)).join(",")),
+            None => tag(json),
+        };
+        RawValue::from_string(tagged).map_err(|_| not_json(why))
+    })
 }
 
 /// Tries again if another has changed the attributes in between, so that neither change is lost.
@@ -67,7 +103,7 @@ unsafe extern "C" fn saltpan_set_attr(
         let (name, key) = unsafe { (text(name, "name")?, text(key, "key")?) };
         // SAFETY: the header's contract.
         let json = (!json.is_null()).then(|| unsafe { text(json, "json") }).transpose()?;
-        let value = json.map(serde_json::from_str).transpose().map_err(not_json)?;
+        let value = json.map(stored).transpose()?;
         set(required(pool, "pool")?, name, key, value)
     })
 }
@@ -105,9 +141,9 @@ unsafe extern "C" fn saltpan_get_attr(
         let value = attrs.get(key).map(|it| it.get());
         team::admit_attribute_read((id, name), &format!("{key:?}"), value)?;
         let missing = || Error::NotFound(format!("{name:?} has no attribute {key:?}"));
-        let value = value.ok_or_else(missing)?.as_bytes();
+        let value = plain(value.ok_or_else(missing)?);
         if let Some(out) = out.get_mut(..=value.len()) {
-            out.copy_from_slice(&[value, &[0]].concat());
+            out.copy_from_slice(&[value.as_bytes(), &[0]].concat());
         } else if room_bytes > 0 {
             let needed = value.len() + 1;
             return Err(Error::BadValue(format!("attribute {key:?} needs {needed} bytes of room")));

@@ -8,5 +8,5 @@ mod layout;
 mod mount;
 mod npy;
 
-pub use classic::ClassicFile;
+pub use classic::{ClassicFile, untagged_json};
 pub use mount::{FILESYSTEM_NAME, Mount, fail_requests};

@@ -28,6 +28,26 @@ pub(super) fn parse(text: &str) -> Option<Attributes> {
     Some(values.into_iter().map(|(name, value)| (name, convert(value))).collect())
 }
 
+/// The number, row of numbers or text that a tagged object stands for, as JSON. Numbers that are not finite
+/// are spelled as `strtod` and Fortran read them. None for any other value.
+pub fn untagged_json(json: &str) -> Option<String> {
+    let value: Value = serde_json::from_str(json).ok()?;
+    let tagged = value.get(TAG)?;
+    let spell = |number: f64| match number {
+        f64::INFINITY => "Infinity".into(),
+        f64::NEG_INFINITY => "-Infinity".into(),
+        _ if number.is_nan() => "NaN".into(),
+        _ => Value::from(number).to_string(),
+    };
+    let items: Vec<String> = match Attribute::untagged(tagged)? {
+        Attribute::Text(text) => vec![Value::from(String::from_utf8(text).ok()?).to_string()],
+        Attribute::Integers(_, all) => all.iter().map(i128::to_string).collect(),
+        Attribute::Floats(_, all) => all.into_iter().map(spell).collect(),
+    };
+    let is_row = tagged[3].as_array().is_some_and(|shape| !shape.is_empty());
+    Some(if is_row { format!("[{}]", items.join(", ")) } else { items.into_iter().next()? })
+}
+
 impl From<&str> for Attribute {
     fn from(text: &str) -> Self {
         Self::Text(text.into())

@@ -12,6 +12,7 @@ pub use self::file::ClassicFile;
 use self::schema::Schema;
 pub(crate) use self::schema::{Declared, last_part};
 use crate::layout::{Layout, Section};
+pub use attribute::untagged_json;
 
 const DIMENSIONS: u32 = 10;
 const VARIABLES: u32 = 11;
