@@ -8,8 +8,16 @@
 
 **Fix.** A claim is charged as one range. A range that was handed over is never refused once it has been taken from the handover, which would have lost its bytes. Each claim gives its process another 10 s for the next. Refused claims [are repeated](bug-CHK3-one-refusal-was-final.md).
 
-**What is left.** Each range still comes back as a transaction of its own. With 8,000, the node's process has 32 MiB before the restart and 69 after. On a nearly full stand-in of 256 MiB, the kernel then killed a program in one run of four. The test is expected to fail in that way only. Claiming a transaction's ranges together would end it, and has not been tried.
+**The remainder.** Each range still had a write state and a map of its own, so the node's memory doubled, and on a nearly full stand-in of 256 MiB the kernel killed a program in one run of four.
+A user's read ranges that come back now share one write state, and one map for each array and version, as a transaction's ranges do. The table of unclaimed ranges shrinks as it empties.
+
+| The node's anonymous memory, with 8,000 views | Before a restart | Just after | 6 s after |
+|---|--:|--:|--:|
+| `406616a7` | 32 MiB | 69 | 67 |
+| Now | 33 | 53 | 39 |
+
+After a second restart it is 40, and after a crash 38. A call that claims many ranges at once was not built: programs that are linked already would not make it, and the sharing serves those too.
 
 **Tests.** `tests/views/test_outliving_restarts.py`.
 
-**Cost.** A claimed range is charged 2 KiB where the node's estimate of it is 4, so claimed ranges can take twice a user's share.
+**Cost.** A read range that has come back takes about 0.8 KiB more than it did, which is not charged. One that writes keeps a write state of its own.

@@ -1,13 +1,12 @@
 """A program whose node has restarted cleanly finds all its views and spilled arrays."""
 
 import os
+import re
 import signal
 import time
 
 import numpy as np
 import pytest
-
-from standins import wait_until
 
 pytestmark = pytest.mark.usefixtures("usual_restart_wait")
 
@@ -64,7 +63,6 @@ def test_an_idle_program_has_its_spill_as_soon_as_its_node_is_back(start_pool, s
         assert program.finish() == "True"
 
 
-@pytest.mark.open_bug("VW3", raises=MemoryError, shows="often")
 @pytest.mark.parametrize("case", ["restarted", "control"])
 def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
     stand_ins = start_pool(5)
@@ -85,18 +83,48 @@ def test_as_many_views_as_fitted_come_back(start_pool, case: str) -> None:
         stand_ins.stop(0)
         stand_ins.up()
         time.sleep(5)
-    killed = 0
     for program in programs:
-        try:
-            program.tell()
-            assert program.hear() == "True"
-        except (AssertionError, BrokenPipeError):
-            if program.wait(30) != -signal.SIGKILL:
-                raise
-            killed += 1
-    if killed:
-        wait_until(lambda: stand_ins.total("oom_kills") >= killed, "the kernel's count of kills")
-        raise MemoryError(f"{killed} of the programs were killed")
+        program.tell()
+        assert program.hear() == "True"
+
+
+def test_a_second_handover_is_about_as_small_as_the_first(start_pool) -> None:
+    stand_ins = start_pool(5)
+    code = """
+        arrays = [pool.create(f"a{nth}", 400_000, "u8", fill_value=nth) for nth in range(300)]
+        with pool.transaction(*(array.read() for array in arrays)) as views:
+            while input("open\\n"):
+                assert [view[0] for view in views] == list(range(300))
+    """
+    program, sizes = stand_ins.start(4, code), []
+    program.hear()
+    for _ in range(2):
+        stand_ins.stop(4)
+        sizes.append((stand_ins.dir / "node-4/handover").stat().st_size)
+        stand_ins.up()
+        program.tell("read")
+        program.hear()
+    assert sizes[1] < 3 * sizes[0]
+
+
+def test_a_start_that_fails_loses_no_spill(start_pool, tmp_path) -> None:
+    stand_ins = start_pool(5)
+    code = """
+        x = np.arange(40 << 20)
+        input("spilled\\n")
+        print(x.sum() == len(x) * (len(x) - 1) // 2)
+    """
+    program = stand_ins.start(4, code)
+    program.hear()
+    stand_ins.stop(4)
+    settings = (stand_ins.dir / "conf/node-4.toml").read_text()
+    mistyped = stand_ins.dir / "conf/mistyped"
+    mistyped.write_text(f'cgroup = "{tmp_path}"\n' + re.sub(r"(?m)^cgroup =.*", "", settings))
+    failed = stand_ins.command("node", "--config", mistyped, check=False)
+    assert "is not a memory cgroup" in failed.stderr
+    stand_ins.up()
+    program.tell()
+    assert program.finish() == "True"
 
 
 @pytest.mark.waits

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use saltpan_engine::Engine;
+use saltpan_engine::{Engine, Unclaimed};
 
 use crate::account::Account;
 use crate::admission::Admission;
@@ -15,7 +15,7 @@ use crate::governor::Governor;
 use crate::jobs::Jobs;
 use crate::programs::Programs;
 use crate::session::inheritance::Inheritable;
-use crate::session::restart::Restart;
+use crate::session::restart::{Restart, SavedSessions};
 use crate::teams::Teams;
 use crate::tiers::Tiers;
 
@@ -37,12 +37,20 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub fn start(engine: Engine, config: GatewayConfig, restart: Restart) -> io::Result<Self> {
+    pub fn start(
+        engine: Engine,
+        config: GatewayConfig,
+        take_over: impl FnOnce() -> (Vec<Unclaimed>, SavedSessions),
+    ) -> io::Result<Self> {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes, engine.most_unsent_bytes()));
         let governor = Governor::start(&config, host.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, &config)?;
+        let (unclaimed, saved) = take_over();
+        let restart = Restart::new(&engine, unclaimed, &saved);
+        let teams = Teams::start(&engine, config.memory_bytes);
+        teams.restore(saved.teams);
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
         let sessions = Arc::new(Sessions::new(restart.handed_over()));
@@ -50,7 +58,7 @@ impl Gateway {
         let inheritable = Inheritable::default();
         Ok(Self {
             blocklist: Blocklist::new(config.socket.clone()),
-            teams: Teams::start(&engine, config.memory_bytes),
+            teams,
             config,
             engine,
             blocks,

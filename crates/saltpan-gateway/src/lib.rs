@@ -42,7 +42,6 @@ use tokio::task::JoinSet;
 
 pub use crate::config::GatewayConfig;
 use crate::gateway::Gateway;
-use crate::session::restart::Restart;
 pub use crate::session::restart::{Parting, SavedSessions};
 
 /// How long to wait when a connection cannot be accepted, as for want of descriptors.
@@ -52,18 +51,17 @@ const UNCHARGED_CONNECTIONS: usize = 256;
 
 /// Serves programs until the future is dropped, which ends every session. Fails only at the start.
 ///
-/// Programs may claim the ranges that the last process left. Once `stop` is ready, this gives what to
-/// leave the next one, and the process must exit.
+/// Programs may claim the ranges that the last process left. `take_over` gives those, and is called only
+/// once the start can no longer fail. Once `stop` is ready, this gives what to leave the next process,
+/// and this one must exit.
 pub async fn serve(
     engine: Engine,
     listener: UnixListener,
     config: GatewayConfig,
-    (unclaimed, saved): (Vec<Unclaimed>, SavedSessions),
+    take_over: impl FnOnce() -> (Vec<Unclaimed>, SavedSessions),
     stop: impl Future<Output = ()>,
 ) -> io::Result<Parting> {
-    let restart = Restart::new(&engine, unclaimed, &saved);
-    let gateway = Arc::new(Gateway::start(engine, config, restart)?);
-    gateway.teams.restore(saved.teams);
+    let gateway = Arc::new(Gateway::start(engine, config, take_over)?);
     let mut sessions = JoinSet::new();
     let teams = tokio::select! {
         biased;

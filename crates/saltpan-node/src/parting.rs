@@ -24,10 +24,15 @@ pub fn save(dir: &Path, parting: &Parting) {
     }
 }
 
-/// Reads and deletes the file. It is good for one start only, which goes on to free what it names.
-pub fn take(dir: &Path) -> Option<Parting> {
+/// Deletes the file, and says whether it did. That must come before any program gets a range back, since
+/// what the file names changes from then on.
+pub fn remove(dir: &Path) -> bool {
+    fs::remove_file(dir.join(FILE)).is_ok()
+}
+
+/// Leaves the file for the next start, in case this one fails.
+pub fn read(dir: &Path) -> Option<Parting> {
     let file = fs::read(dir.join(FILE)).ok()?;
-    fs::remove_file(dir.join(FILE)).ok()?;
     let intact = file.split_first_chunk().filter(|&(&sum, bytes)| sum == checksum(bytes));
     let parting = intact.and_then(|(_, bytes)| codec::decode(bytes).ok());
     if parting.is_none() {

@@ -5,13 +5,13 @@
 //! which holds every version from the newest known one on, and swaps that for a pin afterwards.
 //! That does not cover a begin on an older version, which waits until its pin has been reported.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::Version;
 use saltpan_proto::directory::Pin;
+use saltpan_proto::{ArrayId, Version};
 use tokio::sync::watch;
 
 /// A node says that it has readers for this long after a begin, so that a run of reads announces only its first.
@@ -66,7 +66,7 @@ impl Pins {
 
     /// Pins versions for a process. The caller holds a low watermark at or below them.
     pub fn pin(&self, pins: impl IntoIterator<Item = Pin>, pid: u32) -> Pinned {
-        let held: Vec<_> = pins.into_iter().map(|pin| (pin, pid)).collect();
+        let held = Vec::from_iter(BTreeSet::from_iter(pins).into_iter().map(|pin| (pin, pid)));
         let mut table = self.0.lock();
         held.iter().for_each(|&pin| table.pins.add(pin));
         Pinned { pins: self.clone(), held, is_secured: false }
@@ -137,6 +137,7 @@ impl Drop for LowWatermark {
 /// Holds some versions of some arrays, until it is dropped.
 pub(crate) struct Pinned {
     pins: Pins,
+    /// In order, and each once.
     held: Vec<(Pin, u32)>,
     is_secured: bool,
 }
@@ -144,6 +145,11 @@ pub(crate) struct Pinned {
 impl Pinned {
     pub fn held(&self) -> impl Iterator<Item = Pin> {
         self.held.iter().map(|&(pin, _)| pin)
+    }
+
+    pub fn held_of(&self, array: ArrayId) -> impl Iterator<Item = Pin> {
+        let first = self.held.partition_point(|(pin, _)| pin.array < array);
+        self.held[first..].iter().map(|&(pin, _)| pin).take_while(move |pin| pin.array == array)
     }
 
     /// Whether others hold the same versions, and have been [secured](Self::mark_secured).

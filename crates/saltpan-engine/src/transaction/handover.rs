@@ -2,6 +2,7 @@
 //!
 //! No bytes are copied. A temporary's extents are on this node's flash already, and a writer's on their
 //! holders. Each range comes back as a fork does: a transaction of its own, which is never committed.
+//! Those that only read share their maps and their write state, as the ranges of one transaction do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,7 +24,7 @@ use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::write_set::{WriteSet, Written};
 use super::write_state::WriteState;
-use super::{OpenRange, Role, Transaction};
+use super::{ArrayMap, OpenRange, Role, Transaction};
 use crate::node::Node;
 
 /// How long the extents that are still in memory have to reach this node's flash.
@@ -82,7 +83,7 @@ pub struct Unclaimed {
     /// The process that was connected.
     pub pid: u32,
     /// A transaction over that one range, or over none if it had only pins.
-    pub txn: Transaction,
+    pub txn: Box<Transaction>,
 }
 
 impl Unclaimed {
@@ -94,7 +95,7 @@ impl Unclaimed {
     /// Its transaction, under an id of the node's present incarnation.
     pub fn claim(mut self) -> Transaction {
         self.txn.id = self.txn.node.read_only_id();
-        self.txn
+        *self.txn
     }
 }
 
@@ -103,7 +104,10 @@ impl Handover {
     /// process. They must not be dropped afterwards, which would free their shards.
     pub(crate) async fn of(node: &Node, all: &[((TxnId, u32), u32, &Transaction)]) -> Self {
         let is_complete = !node.lease.awaits_programs.load(Ordering::SeqCst);
-        let _ = timeout(LAND_WITHIN, join_all(all.iter().map(|(.., txn)| land(txn)))).await;
+        let writers = all.iter().map(|&(.., txn)| txn).filter(|txn| {
+            txn.job.is_some() || txn.ranges.iter().any(|range| range.intent.writes())
+        });
+        let _ = timeout(LAND_WITHIN, join_all(writers.map(land))).await;
         let mut handover = Self { is_complete, ..Self::default() };
         all.iter().for_each(|&(name, pid, txn)| handover.add(name, pid, txn));
         let has_writes = handover.transactions.iter().any(|it| it.writer.is_some());
@@ -152,7 +156,7 @@ impl Handover {
             pid,
             user: txn.user.clone(),
             version: txn.version,
-            pins: txn.pins.lock().iter().flat_map(|pinned| pinned.held()).collect(),
+            pins: needed_pins(txn),
             writer: (has_sent_shards && !outgoing.has_committed()).then_some(txn.id),
             ranges,
         });
@@ -167,8 +171,24 @@ impl Handover {
     /// Must come before the node's first heartbeat, which says what is still needed.
     pub(crate) fn restore(self, node: &Arc<Node>) -> Vec<Unclaimed> {
         let mut extents = Extents { saved: self.extents, spilled: BTreeMap::new() };
-        self.transactions.into_iter().flat_map(|txn| txn.restore(node, &mut extents)).collect()
+        let mut maps = Maps::new();
+        let restore = |txn: SavedTxn| txn.restore(node, &mut extents, &mut maps);
+        self.transactions.into_iter().flat_map(restore).collect()
     }
+}
+
+/// A fork, or a range that has come back, shares the pins of its whole transaction. If each saved them all,
+/// the handover would grow with the square of the ranges.
+fn needed_pins(txn: &Transaction) -> Vec<Pin> {
+    let all = txn.pins.lock();
+    // A writer's bytes may have been staged in an array that none of its ranges names.
+    if txn.ranges.is_empty() || txn.ranges.iter().any(|range| range.intent.writes()) {
+        return all.iter().flat_map(|pinned| pinned.held()).collect();
+    }
+    let arrays_of =
+        |range: &OpenRange| [Some(range.opened.array.id), range.map.as_ref().map(|it| it.array())];
+    let arrays = BTreeSet::from_iter(txn.ranges.iter().flat_map(arrays_of).flatten());
+    arrays.into_iter().flat_map(|array| all.iter().flat_map(move |it| it.held_of(array))).collect()
 }
 
 /// Gets all that a transaction has written onto some flash.
@@ -216,8 +236,11 @@ struct Extents {
     spilled: BTreeMap<ExtentId, Arc<OpenExtent>>,
 }
 
+/// The maps of a handover, by user, array and version.
+type Maps = BTreeMap<(u32, ArrayId, Version), Arc<ArrayMap>>;
+
 impl SavedTxn {
-    fn restore(self, node: &Arc<Node>, extents: &mut Extents) -> Vec<Unclaimed> {
+    fn restore(self, node: &Arc<Node>, extents: &mut Extents, maps: &mut Maps) -> Vec<Unclaimed> {
         let Self { name, pid, user, version, pins, writer, ranges } = self;
         let payer = Payer::of(&user);
         let [spills, sent] =
@@ -245,13 +268,25 @@ impl SavedTxn {
         let restore = |(position, saved): (u32, Option<SavedRange>)| {
             let has_forgotten = saved.as_ref().is_some_and(|it| it.has_forgotten);
             let id = node.read_only_id();
-            let ranges = Vec::from_iter(saved.map(|it| it.restore(node, &mut extent_of)));
-            let outgoing = Outgoing::new(node.clone(), id, payer);
-            ranges.iter().for_each(|range| outgoing.note_family(Family::of(range)));
-            if has_forgotten {
-                outgoing
-                    .fail(Error::NoSpace("this node's flash had no room for its writes".into()));
-            }
+            let ranges = Vec::from_iter(saved.map(|saved| {
+                let map = saved.map.map(|array| {
+                    let map = maps.entry((user.uid, array, saved.version));
+                    map.or_insert_with(|| node.maps.lock().private(array)).clone()
+                });
+                saved.restore(map, &mut extent_of)
+            }));
+            let outgoing = match ranges.iter().find(|range| range.intent.writes()) {
+                Some(range) => {
+                    let outgoing = Outgoing::new(node.clone(), id, payer);
+                    outgoing.note_family(Family::of(range));
+                    if has_forgotten {
+                        let problem = "this node's flash had no room for its writes";
+                        outgoing.fail(Error::NoSpace(problem.into()));
+                    }
+                    outgoing
+                }
+                None => node.returned_readers.outgoing(node, payer),
+            };
             let txn = Transaction {
                 node: node.clone(),
                 id,
@@ -268,7 +303,7 @@ impl SavedTxn {
                 deferred_lock: None,
                 peer: None.into(),
             };
-            Unclaimed { name: (name.0, position), uid: user.uid, pid, txn }
+            Unclaimed { name: (name.0, position), uid: user.uid, pid, txn: txn.into() }
         };
         (name.1..).zip(ranges.into_iter().map(Some).chain(only_pins)).map(restore).collect()
     }
@@ -277,10 +312,10 @@ impl SavedTxn {
 impl SavedRange {
     fn restore(
         self,
-        node: &Node,
+        map: Option<Arc<ArrayMap>>,
         mut extent_of: impl FnMut(ExtentId) -> Arc<OpenExtent>,
     ) -> OpenRange {
-        let Self { opened, intent, map, version, written, has_forgotten } = self;
+        let Self { opened, intent, version, written, has_forgotten, .. } = self;
         let written = written.into_iter().map(|(run, saved)| match saved {
             SavedRun::Fill => (run, Written::Fill),
             SavedRun::Zeros => (run, Written::Zeros),
@@ -292,7 +327,7 @@ impl SavedRange {
             write_set: WriteSet::restored(&opened, written.collect(), has_forgotten).into(),
             opened: opened.into(),
             intent,
-            map: map.map(|array| node.maps.lock().private(array)),
+            map,
             version,
             forks: Arc::default(),
         }

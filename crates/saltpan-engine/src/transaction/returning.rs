@@ -1,17 +1,21 @@
 //! Programs that return after their node's restart, for what no handover describes: batches, and the
 //! read ranges of a process that crashed.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, Query};
+use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Reason, Result, TxnId, User};
 use tokio::time::timeout;
 
 use super::begin::{batch_of_job, retry};
+use super::outgoing::Outgoing;
 use super::{BeginRequest, Transaction, begin};
 use crate::calls::unpack;
 use crate::membership::Job;
@@ -23,6 +27,23 @@ const AWAIT_CLAIM_FOR: Duration = Duration::from_secs(10);
 const AWAIT_PROGRAMS_FOR: Duration = Duration::from_secs(300);
 /// A leader that does not answer will be replaced by one that keeps everything.
 const ANNOUNCE_WITHIN: Duration = Duration::from_secs(1);
+
+/// The write state of each user's read ranges that have come back. They never write or end, so one serves
+/// all. It is most of a transaction's memory, and the ranges of one transaction had shared it before.
+#[derive(Default)]
+pub(crate) struct ReturnedReaders(Mutex<BTreeMap<Payer, Weak<Outgoing>>>);
+
+impl ReturnedReaders {
+    pub(super) fn outgoing(&self, node: &Arc<Node>, payer: Payer) -> Arc<Outgoing> {
+        let mut all = self.0.lock();
+        all.get(&payer).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let outgoing = Outgoing::new(node.clone(), node.read_only_id(), payer);
+            all.retain(|_, it| it.strong_count() > 0);
+            all.insert(payer, Arc::downgrade(&outgoing));
+            outgoing
+        })
+    }
+}
 
 /// Has the leader keep the last process's versions until its programs have had time to pin them again.
 pub(crate) fn await_programs(node: &Arc<Node>) {
@@ -53,7 +74,11 @@ pub(crate) async fn read_again(
     request: BeginRequest,
 ) -> Result<Transaction> {
     check_same_history(node, from).await?;
-    begin(node, request, None).await
+    let mut txn = begin(node, request, None).await?;
+    if txn.job.is_none() {
+        txn.outgoing = node.returned_readers.outgoing(node, txn.outgoing.payer);
+    }
+    Ok(txn)
 }
 
 /// Takes over a batch of an earlier process, if it is still open and is this user's.

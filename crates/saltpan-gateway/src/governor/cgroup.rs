@@ -88,14 +88,13 @@ impl Limits {
     pub fn of(&mut self, pid: u32, said: Option<&String>, most_bytes: u64) -> Vec<Arc<Path>> {
         let shown = fs::read_to_string(format!("/proc/{pid}/cgroup")).ok();
         let mut found = Vec::new();
-        for (controller, file) in [("", "memory.max"), ("memory", "memory.limit_in_bytes")] {
+        for controller in ["", "memory"] {
             let root = Path::new("/sys/fs/cgroup").join(controller);
             let path = shown.as_ref().or(said).and_then(|listed| path_in(listed, controller));
             let path = path.filter(|path| shown.is_some() || lists_process(&root.join(path), pid));
             for level in path.into_iter().flat_map(Path::ancestors) {
                 let dir: Arc<Path> = root.join(level).into();
-                let read = || fs::read_to_string(dir.join(file)).ok()?.trim().parse().ok();
-                let limit = *self.0.entry(dir.clone()).or_insert_with(read);
+                let limit = *self.0.entry(dir.clone()).or_insert_with(|| limit_bytes(&dir));
                 // Version 1 writes no limit as nearly 2^63.
                 found.extend(limit.is_some_and(|it| it < most_bytes.min(1 << 62)).then_some(dir));
             }
@@ -107,6 +106,12 @@ impl Limits {
     pub fn bytes(&self, dir: &Path) -> Option<u64> {
         *self.0.get(dir)?
     }
+}
+
+/// Beyond `memory.high`, the kernel all but stops a program whose memory it cannot reclaim.
+fn limit_bytes(dir: &Path) -> Option<u64> {
+    let read = |file| fs::read_to_string(dir.join(file)).ok()?.trim().parse().ok();
+    ["memory.max", "memory.high", "memory.limit_in_bytes"].into_iter().filter_map(read).min()
 }
 
 /// A controller's cgroup in the text of `/proc/PID/cgroup`, unless it lies outside the tree.
@@ -129,4 +134,25 @@ fn read<'a>(file: &File, text: &'a mut [u8]) -> io::Result<&'a str> {
 fn sum_fields(stat: &str, names: &[&str]) -> u64 {
     let fields = stat.lines().filter_map(|line| line.split_once(' '));
     fields.filter(|(name, _)| names.contains(name)).filter_map(|(_, n)| n.parse::<u64>().ok()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_jobs_limit_is_the_lower_of_its_two() {
+        let dir = tempfile::tempdir().unwrap();
+        let cases = [
+            ("max", "max", None),
+            ("max", "5", Some(5)),
+            ("9", "5", Some(5)),
+            ("3", "max", Some(3)),
+        ];
+        for (max, high, limit) in cases {
+            fs::write(dir.path().join("memory.max"), format!("{max}\n")).unwrap();
+            fs::write(dir.path().join("memory.high"), format!("{high}\n")).unwrap();
+            assert_eq!(limit_bytes(dir.path()), limit);
+        }
+    }
 }

@@ -103,7 +103,7 @@ pub(super) fn reclaim(session: Arc<Session>, handle: Handle, claim: Claim) -> Re
         reservation.is_handed_over = kept.is_some();
         let txn = match kept {
             Some(txn) => txn,
-            None => read_again(&session, claim).await?,
+            None => Box::pin(read_again(&session, claim)).await?,
         };
         let writable = txn.is_writable(0);
         let uses = [RangeUse { hints, writable, placed: !writable }];

@@ -198,7 +198,7 @@ impl Restart {
             }
         }
         for Kept { range, last_store, .. } in kept.values() {
-            all.push((range.name, range.pid, &range.txn));
+            all.push((range.name, range.pid, &*range.txn));
             last_stores.extend(last_store.map(|id| (range.name, id)));
         }
         let handover = engine.hand_over(&all).await;
@@ -228,6 +228,7 @@ async fn expire(
             started.elapsed() < KEPT_FOR
                 && (range.pid == UNKNOWN_PID || expected.contains(&(range.uid, range.pid)))
         });
+        all.lock().shrink_to_fit();
         count.set(all.lock().len() as u64);
         if count.get() == 0 {
             return;

@@ -123,7 +123,7 @@ impl Pool {
             name: (id, 0),
             uid: 0,
             pid: 0,
-            txn: engine.spill(&root, MIB).expect("a spill"),
+            txn: engine.spill(&root, MIB).expect("a spill").into(),
         };
         let left = (spills.iter().map(spill).collect(), parting.sessions);
         self.nodes.insert(node, start_gateway(dir, engine, left));
@@ -184,7 +184,7 @@ fn start_gateway(dir: PathBuf, engine: Engine, left: (Vec<Unclaimed>, SavedSessi
         engine.clone(),
         listener,
         config,
-        left,
+        || left,
         stop.clone().cancelled_owned(),
     );
     Node { gateway: tokio::spawn(serve), dir, engine, stop }
