@@ -1,4 +1,4 @@
-# CNX10: a reduction beyond memory got its rank killed (fixed under `saltpan exec`)
+# CNX10: a reduction beyond memory got its rank killed
 
 **Found by** an independent tester (a model).
 
@@ -12,4 +12,5 @@
 
 **Cost.** Freeing an address that starts a page looks through 64 words.
 
-**What is left.** Without `saltpan exec` nothing wraps `malloc`, so MPI's temporary takes memory as the program's own allocations do.
+**Without `saltpan exec`** nothing wrapped `malloc`. Now the first call whose copy is in a file leads `malloc`, `free` and their relatives to the wrappers (`heap::wrap_late`). These pass on all but such temporaries.
+A program that never sends so large a message is not touched. Nor is one with an allocator of its own, in which no `malloc` spills under `saltpan exec` either.

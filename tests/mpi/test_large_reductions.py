@@ -29,7 +29,6 @@ int main(int argc, char **argv) {
 """
 
 
-@pytest.mark.open_bug("CNX10", cases=["not_preloaded"], shows="often")
 @pytest.mark.parametrize(
     ("parts", "unset"),
     [(1, []), (1, ["-u", "LD_PRELOAD"]), (75, [])],
@@ -50,4 +49,4 @@ def test_a_reduction_may_exceed_memory(start_pool, public_dir, parts, unset):
     command = [MPICH.mpiexec, *first, ":", *second]
     job = subprocess.run(command, cwd=public_dir, env=stand_ins.env, capture_output=True, text=True)
     assert "signal 9" not in job.stdout
-    assert job.returncode == 0 or "saltpan: " in job.stderr, job.stderr
+    assert job.returncode == 0, job.stderr

@@ -64,7 +64,9 @@ def test_a_count_past_the_end_stops_a_receive_that_keeps_its_gaps(run_threads):
     assert status != 0 and "runs past the end" in printed
 
 
-@pytest.mark.open_bug("CL49", raises=AssertionError)
+@pytest.mark.parametrize(
+    "run_threads", [MPICH, DEBIAN_MPICH, OPEN_MPI, STANDARD_ABI], ids=str, indirect=True
+)
 def test_the_first_item_of_a_receive_may_run_past_the_end(run_threads):
     assert run_threads("first") == (0, "0 wrong\n")
 
@@ -396,12 +398,9 @@ def test_pending_receives_spoil_no_one_sided_call(run_c, memory):
     assert printed.count("all right") == 2, printed
 
 
-def test_a_copy_whose_gaps_have_no_room_stops_the_program(run_c):
-    printed = run_c(MPICH, "apart", ranks=2, options=["-no-pie"])
-    assert "pass parts that lie far apart in separate calls" in printed, printed
-
-
-@pytest.mark.open_bug("CL84", raises=AssertionError)
-def test_a_pair_and_a_view_that_lie_far_apart_are_sent_together(run_c):
-    printed = run_c(MPICH, "apart", ranks=2, options=["-no-pie"])
+@pytest.mark.parametrize(
+    ("library", "linking"), [(MPICH, "-no-pie"), (DEBIAN_MPICH, "-pie")], ids=str
+)
+def test_a_pair_and_a_view_that_lie_far_apart_are_sent_together(run_c, library, linking):
+    printed = run_c(library, "apart", ranks=2, options=[linking])
     assert printed.count("all right") == 2, printed

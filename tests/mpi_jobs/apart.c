@@ -8,6 +8,30 @@
 static struct { short value; int index; } pair;
 static double plain[100], *x = plain;
 
+/* Many such sends are pending at once, each with a variable on the stack too. */
+static int send_many(int me) {
+    enum { SENDS = 20 };
+    int is_right = 1;
+    char local;
+    MPI_Aint places[3];
+    MPI_Request requests[SENDS];
+    MPI_Datatype all, parts[] = {MPI_SHORT_INT, MPI_DOUBLE, MPI_CHAR};
+    MPI_Get_address(&pair, places), MPI_Get_address(x, places + 1), MPI_Get_address(&local, places + 2);
+    MPI_Type_create_struct(3, (int[]){1, 100, 1}, places, parts, &all), MPI_Type_commit(&all);
+    for (int nth = 0; me == 0 && nth < SENDS; nth++) {
+        x[99] = pair.index = local = 9;
+        MPI_Issend(MPI_BOTTOM, 1, all, 1, nth, MPI_COMM_WORLD, requests + nth);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    for (int nth = 0; nth < SENDS; nth++) {
+        if (me == 0) MPI_Wait(requests + nth, MPI_STATUS_IGNORE);
+        else x[99] = pair.index = local = 0, MPI_Recv(MPI_BOTTOM, 1, all, 0, nth, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+        is_right &= pair.index == 9 && x[99] == 9 && local == 9;
+    }
+    MPI_Type_free(&all);
+    return is_right;
+}
+
 int main(int argc, char **argv) {
     int me, counts[] = {1, 100};
     saltpan_pool *pool;
@@ -28,7 +52,8 @@ int main(int argc, char **argv) {
     MPI_Get_address(&pair, &places[0]), MPI_Get_address(x, &places[1]);
     MPI_Type_create_struct(2, counts, places, parts, &both), MPI_Type_commit(&both);
     MPI_Bcast(MPI_BOTTOM, 1, both, 0, MPI_COMM_WORLD);
-    puts(pair.index == 7 && x[99] == 8 ? "all right" : "wrong");
+    int is_right = pair.index == 7 && x[99] == 8;
+    puts(send_many(me) && is_right ? "all right" : "wrong");
     if (txn) OK(saltpan_end(txn));
     MPI_Type_free(&both), MPI_Finalize();
 }

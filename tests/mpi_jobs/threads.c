@@ -337,12 +337,42 @@ static void receive_filler(int is_truncated) {
 
 /* The very first item runs past the end. */
 static void receive_item_past_end(void) {
-    MPI_Datatype column;
-    MPI_Type_vector(1000, 1, LONG, MPI_LONG, &column);
-    MPI_Type_commit(&column);
-    MPI_Sendrecv((long[]){7, 7}, 2, MPI_LONG, 0, 0, x, 1, column, 0, 0, SELF, MPI_STATUS_IGNORE);
-    expect(x, 1, 7), expect(x + LONG, 1, 7);
-    MPI_Type_free(&column);
+    MPI_Datatype types[4];
+    MPI_Request request;
+    long message[] = {7, 0};
+    int counts[] = {1, 1, 1, 1000}, sizes[] = {1000, LONG};
+    MPI_Type_vector(1000, 1, LONG, MPI_LONG, types);
+    MPI_Type_create_subarray(2, sizes, (int[]){1000, 1}, (int[]){0, 0}, MPI_ORDER_C, MPI_LONG, types + 1);
+    MPI_Type_create_darray(LONG, 0, 2, sizes, (int[]){MPI_DISTRIBUTE_NONE, MPI_DISTRIBUTE_CYCLIC},
+                           (int[]){MPI_DISTRIBUTE_DFLT_DARG, MPI_DISTRIBUTE_DFLT_DARG}, (int[]){1, LONG},
+                           MPI_ORDER_C, MPI_LONG, types + 2);
+    MPI_Type_create_resized(MPI_LONG, 0, LONG * sizeof(long), types + 3);
+    MPI_File_open(SELF, "short", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+    MPI_File_write(file, message, 2, MPI_LONG, MPI_STATUS_IGNORE);
+    for (int nth = 0; nth < 4; nth++) {
+        MPI_Type_commit(types + nth);
+        for (int call = 0; call < 4; call++) {
+            x[0] = x[1] = x[LONG] = 1;
+            if (call == 0) {
+                MPI_Irecv(x, counts[nth], types[nth], 0, 0, SELF, &request);
+                MPI_Send(message, 2, MPI_LONG, 0, 0, SELF), MPI_Wait(&request, MPI_STATUS_IGNORE);
+#ifdef OPEN_MPI /* MPICH's own reads store all that was asked for, and so crash in any memory. */
+            } else if (call == 1) {
+                MPI_File_read_at(file, 0, x, counts[nth], types[nth], MPI_STATUS_IGNORE);
+#endif
+#if MPI_VERSION >= 4
+            } else if (call == 2) {
+                MPI_Isendrecv(message, 2, MPI_LONG, 0, 0, x, counts[nth], types[nth], 0, 0, SELF, &request);
+                MPI_Wait(&request, MPI_STATUS_IGNORE);
+#endif
+            } else {
+                MPI_Sendrecv(message, 2, MPI_LONG, 0, 0, x, counts[nth], types[nth], 0, 0, SELF, MPI_STATUS_IGNORE);
+            }
+            expect(x, 1, 7), expect(x + 1, 1, 1), expect(x + LONG, 1, 0);
+        }
+        MPI_Type_free(types + nth);
+    }
+    MPI_File_close(&file);
 }
 
 /* Its elements are too many for an `int` to count, so MPICH is given a copy with the same gaps. */

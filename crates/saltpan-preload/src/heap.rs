@@ -4,11 +4,11 @@
 //! Until then, and for good in a program with an allocator of its own, every call is passed on.
 
 use std::cell::Cell;
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null_mut;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Once, OnceLock};
 
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::preload::{LARGE_BYTES, Request, Spiller};
@@ -16,11 +16,22 @@ use saltpan_proto::preload::{LARGE_BYTES, Request, Spiller};
 use crate::callers::may_spill;
 use crate::mpi::temporaries;
 use crate::next::Next;
-use crate::{loaded, spans};
+use crate::{client, loaded, next, spans};
 
 type Address = *mut c_void;
 
 static SPILLER: OnceLock<&'static Spiller> = OnceLock::new();
+static IS_WRAPPED_LATE: AtomicBool = AtomicBool::new(false);
+const WRAPPED_LATE: [&CStr; 8] = [
+    c"malloc",
+    c"calloc",
+    c"realloc",
+    c"memalign",
+    c"aligned_alloc",
+    c"posix_memalign",
+    c"free",
+    c"malloc_usable_size",
+];
 
 thread_local! {
     static KEEP_ON_HEAP: Cell<bool> = const { Cell::new(false) };
@@ -29,6 +40,26 @@ thread_local! {
 /// Other allocators, such as mimalloc's and the sanitizers', free through functions of their own,
 /// which would take a spill for one of their blocks.
 pub extern "C" fn start_spilling(spiller: &'static Spiller) {
+    if loaded::is_first_to_define(c"free") && is_c_librarys_next() {
+        SPILLER.get_or_init(|| spiller);
+    }
+}
+
+/// Leads the program's calls here for the sake of [`temporaries`], although this library was loaded late.
+pub fn wrap_late() {
+    static WRAPPED: Once = Once::new();
+    WRAPPED.call_once(|| {
+        let next_is_first =
+            |heap: &Heap| loaded::first_definition(c"free") == Some(heap.free as usize);
+        if !client::is_preloaded() && is_c_librarys_next() && heap().is_some_and(next_is_first) {
+            next::wrap_late(&WRAPPED_LATE);
+            IS_WRAPPED_LATE.store(true, SeqCst);
+        }
+    });
+}
+
+/// Whether the allocator behind this one is the C library's.
+fn is_c_librarys_next() -> bool {
     let library_of = |address: Address| {
         // SAFETY: a zeroed description is valid, and the call only fills it in.
         unsafe {
@@ -37,13 +68,10 @@ pub extern "C" fn start_spilling(spiller: &'static Spiller) {
             found.dli_fbase
         }
     };
-    let is_libcs = move |heap: &Heap| {
+    heap().is_some_and(|heap| {
         library_of(heap.free as Address)
             == library_of(Next::new("gnu_get_libc_version\0").address())
-    };
-    if loaded::is_first_to_define(c"free") && heap().is_some_and(is_libcs) {
-        SPILLER.get_or_init(|| spiller);
-    }
+    })
 }
 
 /// If so, the allocator is the C library's.
@@ -138,14 +166,20 @@ unsafe fn forget(heap: &Heap, address: Address, is_freed: bool) {
 /// is passed on touches none of those, and is a tail call.
 #[inline(always)]
 fn allocate(bytes: usize, old: Address, on_heap: impl FnMut(&Heap) -> Address) -> Address {
-    match SPILLER.get() {
-        Some(spiller) if bytes >= LARGE_BYTES => allocate_large(spiller, bytes, old, on_heap),
-        _ => heap().map_or(null_mut(), on_heap),
+    match bytes >= LARGE_BYTES && is_choosing() {
+        true => allocate_large(bytes, old, on_heap),
+        false => heap().map_or(null_mut(), on_heap),
     }
 }
 
+/// Whether some allocations may lie elsewhere than on the heap.
+#[inline(always)]
+fn is_choosing() -> bool {
+    is_spilling() || IS_WRAPPED_LATE.load(SeqCst)
+}
+
 #[inline(never)]
-fn allocate_large<F>(spiller: &Spiller, bytes: usize, old: Address, mut on_heap: F) -> Address
+fn allocate_large<F>(bytes: usize, old: Address, mut on_heap: F) -> Address
 where
     F: FnMut(&Heap) -> Address,
 {
@@ -158,6 +192,7 @@ where
     } else if let Some(in_file) = temporaries::allocate(bytes) {
         return in_file;
     }
+    let Some(spiller) = SPILLER.get() else { return heap().map_or(null_mut(), on_heap) };
     let context = (&raw mut on_heap).cast();
     // SAFETY: the context outlives the call.
     unsafe { (spiller.allocate)(&Request { bytes, old, may_spill, on_heap: call::<F>, context }) }
@@ -178,6 +213,12 @@ extern "C" fn calloc(count: usize, item_bytes: usize) -> Address {
 
 #[unsafe(no_mangle)]
 extern "C" fn memalign(alignment: usize, bytes: usize) -> Address {
+    allocate_aligned(alignment, bytes)
+}
+
+/// The exported functions never call each other: if this library is loaded late, that reaches the C library's.
+#[inline(always)]
+fn allocate_aligned(alignment: usize, bytes: usize) -> Address {
     // SAFETY: the program's call, passed on.
     let on_heap = |heap: &Heap| unsafe { (heap.memalign)(alignment, bytes) };
     match alignment <= PAGE_BYTES as usize {
@@ -188,7 +229,7 @@ extern "C" fn memalign(alignment: usize, bytes: usize) -> Address {
 
 #[unsafe(no_mangle)]
 extern "C" fn aligned_alloc(alignment: usize, bytes: usize) -> Address {
-    memalign(alignment, bytes)
+    allocate_aligned(alignment, bytes)
 }
 
 #[unsafe(no_mangle)]
@@ -196,7 +237,7 @@ unsafe extern "C" fn posix_memalign(out: *mut Address, alignment: usize, bytes: 
     if !alignment.is_power_of_two() || alignment < size_of::<Address>() {
         return libc::EINVAL;
     }
-    let address = memalign(alignment, bytes);
+    let address = allocate_aligned(alignment, bytes);
     if address.is_null() {
         return libc::ENOMEM;
     }
@@ -207,6 +248,12 @@ unsafe extern "C" fn posix_memalign(out: *mut Address, alignment: usize, bytes: 
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn free(address: Address) {
+    // SAFETY: the program's call.
+    unsafe { release(address) }
+}
+
+#[inline(always)]
+unsafe fn release(address: Address) {
     // SAFETY: the program has this allocation, and gives it up.
     unsafe {
         if let Some(spiller) = spiller_of(address) {
@@ -224,9 +271,9 @@ unsafe extern "C" fn free(address: Address) {
 unsafe extern "C" fn realloc(old: Address, bytes: usize) -> Address {
     // SAFETY: the program's call, passed on.
     unsafe {
-        match SPILLER.get() {
-            Some(_) => resize(old, bytes),
-            None => heap().map_or(null_mut(), |heap| (heap.realloc)(old, bytes)),
+        match is_choosing() {
+            true => resize(old, bytes),
+            false => heap().map_or(null_mut(), |heap| (heap.realloc)(old, bytes)),
         }
     }
 }
@@ -248,8 +295,8 @@ unsafe fn resize(old: Address, bytes: usize) -> Address {
             (heap.realloc)(old, bytes)
         });
         if !is_moved && !new.is_null() && !old.is_null() {
-            new.copy_from_nonoverlapping(old, malloc_usable_size(old).min(bytes));
-            free(old);
+            new.copy_from_nonoverlapping(old, usable_bytes(old).min(bytes));
+            release(old);
         }
         new
     }
@@ -257,6 +304,12 @@ unsafe fn resize(old: Address, bytes: usize) -> Address {
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn malloc_usable_size(address: Address) -> usize {
+    // SAFETY: the program's call.
+    unsafe { usable_bytes(address) }
+}
+
+#[inline(always)]
+unsafe fn usable_bytes(address: Address) -> usize {
     // SAFETY: the program's call, passed on.
     let on_heap = || heap().map_or(0, |heap| unsafe { (heap.usable_size)(address) });
     spilled_bytes(address).unwrap_or_else(on_heap)

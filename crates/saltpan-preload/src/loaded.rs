@@ -249,6 +249,11 @@ pub fn is_first_to_define(name: &CStr) -> bool {
     objects().iter().find(|it| it.defines(name)).is_some_and(Object::is_own)
 }
 
+/// Where the process's calls of a function come first.
+pub fn first_definition(name: &CStr) -> Option<usize> {
+    objects().iter().find(|it| it.defines(name))?.symbol(name)
+}
+
 /// How many objects have ever been loaded.
 pub fn count() -> u64 {
     unsafe extern "C" fn note(info: *mut libc::dl_phdr_info, _: usize, to: *mut c_void) -> c_int {

@@ -1,6 +1,8 @@
 //! Ordinary memory, for a copy of bytes that are in a view. Signal handlers may use large ones.
 
 use std::ffi::{c_char, c_int};
+use std::mem::ManuallyDrop;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -140,6 +142,36 @@ impl Staging {
     pub fn bytes(&mut self) -> &mut [u8] {
         // SAFETY: it is this long, and this value's own.
         unsafe { std::slice::from_raw_parts_mut(self.start, self.len) }
+    }
+}
+
+/// Addresses that are kept for a copy that can lie nowhere else.
+pub struct Place(Mapping);
+
+impl Place {
+    /// `None` if any of them is in use.
+    pub fn reserve(addresses: Range<usize>) -> Option<Self> {
+        let (wanted, len) = (addresses.start as *mut _, addresses.len());
+        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE;
+        // SAFETY: this replaces nothing.
+        let got = unsafe { libc::mmap(wanted, len, libc::PROT_NONE, flags, -1, 0) };
+        (got != libc::MAP_FAILED)
+            .then(|| Self(Mapping { address: got.expose_provenance(), len, anonymous_bytes: 0 }))
+            .filter(|_| got == wanted)
+    }
+
+    /// Like [`Staging::new`].
+    pub fn fill(mut self, touched_bytes: usize) -> Option<Staging> {
+        let (start, len) = (self.0.address as *mut u8, self.0.len);
+        let fresh = Mapping::new(len, touched_bytes.min(len))?;
+        let flags = (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as usize;
+        // SAFETY: both mappings are this function's own.
+        let moved =
+            unsafe { libc::syscall(libc::SYS_mremap, fresh.address, len, len, flags, start) };
+        (moved != -1).then(|| {
+            self.0.anonymous_bytes = ManuallyDrop::new(fresh).anonymous_bytes;
+            Staging { start, len, source: Source::Own(self.0) }
+        })
     }
 }
 

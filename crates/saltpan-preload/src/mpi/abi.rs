@@ -3,6 +3,7 @@
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
+use super::typemap::{constructor_of_open_mpi, constructor_of_standard};
 use crate::support::die;
 use crate::{loaded, next};
 
@@ -21,6 +22,13 @@ pub struct Abi {
     pub may_be_mpich: bool,
     pub datatype_null: usize,
     pub request_null: usize,
+    /// MPICH's number for the constructor of a datatype.
+    pub constructor_in_mpich: fn(c_int) -> c_int,
+    pub order_c: isize,
+    /// `MPI_DISTRIBUTE_CYCLIC`, `_NONE` and `_DFLT_DARG`.
+    pub cyclic: isize,
+    pub undistributed: isize,
+    pub default_block: isize,
 }
 
 /// Also that of Intel MPI, Cray's and MVAPICH.
@@ -38,6 +46,11 @@ const MPICH: Abi = Abi {
     may_be_mpich: true,
     datatype_null: 0x0c00_0000,
     request_null: 0x2c00_0000,
+    constructor_in_mpich: std::convert::identity,
+    order_c: 56,
+    cyclic: 122,
+    undistributed: 123,
+    default_block: -49767,
 };
 
 /// That of the MPI standard, since its version 5.
@@ -55,6 +68,11 @@ const STANDARD: Abi = Abi {
     may_be_mpich: true,
     datatype_null: 0x200,
     request_null: 0x180,
+    constructor_in_mpich: constructor_of_standard,
+    order_c: 12,
+    cyclic: 18,
+    undistributed: 16,
+    default_block: 19,
 };
 
 pub fn abi() -> &'static Abi {
@@ -91,6 +109,11 @@ fn open_mpi() -> Option<Abi> {
         may_be_mpich: false,
         datatype_null: object(c"ompi_mpi_datatype_null")?,
         request_null: object(c"ompi_request_null")?,
+        constructor_in_mpich: constructor_of_open_mpi,
+        order_c: 0,
+        cyclic: 1,
+        undistributed: 2,
+        default_block: -1,
         ..STANDARD
     })
 }

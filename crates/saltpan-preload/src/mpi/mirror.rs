@@ -9,6 +9,7 @@ use super::arguments::{Arguments, Part, hull};
 use super::packer::{Packer, is_packed_short};
 use super::packing::Packing;
 use super::places::{is_derived, places};
+use super::shadow::Shadow;
 use super::signature::{Buffer, Shape, Signature, User};
 use crate::spans;
 use crate::staging::Staging;
@@ -47,7 +48,7 @@ enum Layout {
     /// of a column, and not of the array that it crosses.
     Packed(Packing),
     /// MPI needs the program's own datatype, so it is given a shadow that has the gaps too.
-    Shadowed { shadow: Staging, start: usize },
+    Shadowed(Shadow),
 }
 
 /// How much is loaded of items with no gaps. Programs often give a receive a count that runs past the
@@ -126,8 +127,7 @@ impl Mirror {
                      must keep its gaps; give it a count that ends within the array",
                 );
             }
-            let shadow = stage_shadow(bounds.len(), bytes);
-            Layout::Shadowed { shadow, start: bounds.start }
+            Layout::Shadowed(Shadow::of(&parts))
         };
         let has_own_displs = is_typed || matches!(buffer.shape, Shape::Listed { .. });
         let first_item = parts.iter().map(|part| part.first_item).min();
@@ -182,10 +182,11 @@ impl Mirror {
             request_keeps_datatype,
         };
         let address = arguments.0[buffer.address];
-        let moved_to = |to: &Staging| address.wrapping_sub(bounds.start).wrapping_add(to.address());
         arguments.0[buffer.address] = match &mut mirror.layout {
-            Layout::Dense => moved_to(&mirror.image),
-            Layout::Shadowed { shadow, .. } => moved_to(shadow),
+            Layout::Dense => {
+                address.wrapping_sub(bounds.start).wrapping_add(mirror.image.address())
+            }
+            Layout::Shadowed(shadow) => shadow.address_for(address),
             Layout::Packed(packing) => {
                 let placed: Vec<_> =
                     mirror.entries.iter().map(|it| (it.part, it.in_image.start)).collect();
@@ -198,7 +199,19 @@ impl Mirror {
         if is_copied_later && (signature.has_length || !matches!(mirror.layout, Layout::Dense)) {
             mirror.outlast_datatypes();
         }
+        if buffer.is_received && signature.may_fall_short && !signature.is_replacing {
+            mirror.allow_for_generous_counts();
+        }
         mirror
+    }
+
+    /// Dense items have their [`Reach`] instead.
+    fn allow_for_generous_counts(&mut self) {
+        for entry in self.entries.iter_mut().filter(|_| !matches!(self.layout, Layout::Dense)) {
+            if let Some(packer) = Packer::past_the_end(&entry.part) {
+                entry.packer = packer;
+            }
+        }
     }
 
     /// The program may free a datatype as soon as the call returns.
@@ -379,8 +392,8 @@ impl Reach {
 
 impl Layout {
     fn shadow_of(&self, part: &Part) -> Option<usize> {
-        let Self::Shadowed { shadow, start } = self else { return None };
-        Some(part.address.wrapping_sub(*start).wrapping_add(shadow.address()))
+        let Self::Shadowed(shadow) = self else { return None };
+        Some(shadow.address_for(part.address))
     }
 }
 
@@ -389,16 +402,6 @@ pub fn stage(len: usize, touched_bytes: usize) -> Staging {
         die(&format!(
             "there is no room for a copy of {len} bytes of a view that MPI was given; pass it in \
              smaller parts, or set TMPDIR to a disk with room"
-        ))
-    })
-}
-
-/// Only the pages that have some of its `data_bytes` take memory, but all of it takes addresses.
-fn stage_shadow(len: usize, data_bytes: usize) -> Staging {
-    Staging::one_of_many(len, data_bytes.saturating_mul(PAGE / 4)).unwrap_or_else(|| {
-        die(&format!(
-            "there is no room for a copy of a buffer in a view that must keep its gaps, and spans \
-             {len} bytes; pass parts that lie far apart in separate calls"
         ))
     })
 }

@@ -22,6 +22,7 @@ mod pending;
 mod places;
 mod prologue;
 mod proxies;
+mod shadow;
 mod signature;
 mod status;
 pub mod temporaries;

@@ -3,14 +3,18 @@
 //! MPICH 4.0 packs some types short, in silence, once about 780 handles have been in use together.
 //! So on a library that may have its code, no handle is made or kept for a pending call.
 
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use super::abi::abi;
+use super::arguments::Part;
 use super::elements::{common_element, end_of_element};
 use super::library::{Datatype, OwnType, mpi, no_datatype};
 use super::places::{envelope, is_derived, read_contents};
 use super::typemap::Typemap;
+use crate::spans;
 use crate::support::die;
+use crate::syscalls::readable;
 
 #[derive(Clone)]
 pub enum Packer {
@@ -20,12 +24,25 @@ pub enum Packer {
         _reference: Option<Arc<OwnType>>,
     },
     Typemap(Arc<Typemap>),
+    /// Some of the items' bytes lie where there is no memory. They are packed as zeros.
+    PastTheEnd(Arc<Typemap>),
 }
 
 impl Packer {
     /// For use until the program's call returns.
     pub fn borrowed(datatype: Datatype) -> Self {
         Self::Library { datatype, _reference: None }
+    }
+
+    /// For use at any time, if a receive has bytes where there is no memory. Its message may be shorter.
+    pub fn past_the_end(part: &Part) -> Option<Self> {
+        let bounds = part.bounds();
+        (!spans::contain(bounds.start as *const _, bounds.len())).then_some(())?;
+        let (map, mut probe, mut is_whole) = (Typemap::of(&part.datatype)?, Probe::default(), true);
+        map.runs(part.address, part.bytes(), |at, len| {
+            is_whole = is_whole && probe.readable_bytes(at, len) == len
+        });
+        (!is_whole).then_some(Self::PastTheEnd(map))
     }
 
     /// For use at any time.
@@ -54,7 +71,7 @@ impl Packer {
     pub fn can_pack(&self) -> bool {
         match self {
             Self::Library { datatype, .. } => datatype.can_pack(),
-            Self::Typemap(_) => true,
+            Self::Typemap(_) | Self::PastTheEnd(_) => true,
         }
     }
 
@@ -63,6 +80,15 @@ impl Packer {
         match self {
             Self::Library { datatype, .. } => datatype.pack(address, packed),
             Self::Typemap(map) => map.pack(address, packed),
+            Self::PastTheEnd(map) => {
+                let mut probe = Probe::default();
+                map.each_run(address, packed, |at, run| {
+                    let (there, nowhere) = run.split_at_mut(probe.readable_bytes(at, run.len()));
+                    // SAFETY: so many bytes can be read there.
+                    unsafe { there.as_mut_ptr().copy_from(at as *const u8, there.len()) };
+                    nowhere.fill(0);
+                });
+            }
         }
     }
 
@@ -70,7 +96,7 @@ impl Packer {
     pub fn unpack(&self, packed: &mut [u8], address: usize) {
         match self {
             Self::Library { datatype, .. } => datatype.unpack_prefix(packed, address),
-            Self::Typemap(map) => map.unpack(packed, address),
+            Self::Typemap(map) | Self::PastTheEnd(map) => map.unpack(packed, address),
         }
     }
 
@@ -78,8 +104,27 @@ impl Packer {
     pub fn round_up(&self, bytes: usize) -> usize {
         match self {
             Self::Library { datatype, .. } => end_of_element(datatype, bytes),
-            Self::Typemap(_) => bytes,
+            Self::Typemap(_) | Self::PastTheEnd(_) => bytes,
         }
+    }
+}
+
+/// Finds what can be read. It remembers the last pages that could, since each costs a system call.
+#[derive(Default)]
+struct Probe(Range<usize>);
+
+impl Probe {
+    fn readable_bytes(&mut self, at: usize, len: usize) -> usize {
+        const PAGE: usize = saltpan_proto::PAGE_BYTES as usize;
+        if self.0.contains(&at) && len <= self.0.end - at {
+            return len;
+        }
+        // SAFETY: only its length is used.
+        let found = unsafe { readable(at as *const u8, len) }.len();
+        if found > 0 {
+            self.0 = at / PAGE * PAGE..(at + found).next_multiple_of(PAGE);
+        }
+        found
     }
 }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use saltpan_proto::PAGE_BYTES;
 
 use crate::support::keeping_errno;
-use crate::{client, staging};
+use crate::{client, heap, staging};
 
 /// The address and size of each, or zeros. With more alive than this, the next stay on the heap.
 static ALL: [[AtomicUsize; 2]; 64] = [const { [AtomicUsize::new(0), AtomicUsize::new(0)] }; _];
@@ -23,6 +23,9 @@ thread_local! {
 
 /// Makes a call to MPI, whose large allocations go to files if its message `is_in_file`.
 pub(super) fn during<T>(is_in_file: bool, call: impl FnOnce() -> T) -> T {
+    if is_in_file {
+        heap::wrap_late();
+    }
     let before = IS_IN_LARGE_CALL.replace(is_in_file);
     let result = call();
     IS_IN_LARGE_CALL.set(before);

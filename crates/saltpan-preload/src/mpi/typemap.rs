@@ -1,11 +1,12 @@
 //! Where a datatype has its bytes, as plain data that needs no handle.
 //!
-//! It is read from the type's constructors, by the numbers that MPICH's ABI gives them.
+//! It is read from the type's constructors, which are known here by the numbers that MPICH's ABI gives them.
 
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::sync::Arc;
 
+use super::abi::abi;
 use super::library::Datatype;
 use super::places::{constructor, read_contents};
 
@@ -24,10 +25,30 @@ const SUBARRAY: c_int = 13;
 const DARRAY: c_int = 14;
 const RESIZED: c_int = 18;
 const HINDEXED_BLOCK: c_int = 19;
-const ORDER_C: isize = 56;
-const DISTRIBUTE_CYCLIC: isize = 122;
-const DISTRIBUTE_NONE: isize = 123;
-const DISTRIBUTE_DFLT_DARG: isize = -49767;
+
+/// Open MPI has the same list, and counts from 0.
+pub fn constructor_of_open_mpi(kind: c_int) -> c_int {
+    kind + 1
+}
+
+/// The standard's list starts at 101, and lacks those that take Fortran's integers for addresses.
+pub fn constructor_of_standard(kind: c_int) -> c_int {
+    match kind {
+        102 => DUP,
+        103 => CONTIGUOUS,
+        104 => VECTOR,
+        105 => HVECTOR,
+        106 => INDEXED,
+        107 => HINDEXED,
+        108 => INDEXED_BLOCK,
+        109 => HINDEXED_BLOCK,
+        110 => STRUCT,
+        111 => SUBARRAY,
+        112 => DARRAY,
+        116 => RESIZED,
+        _ => 0,
+    }
+}
 
 pub struct Typemap {
     /// The bytes of data in one item.
@@ -73,33 +94,46 @@ impl Typemap {
         });
     }
 
-    fn each_run(&self, address: usize, mut packed: &mut [u8], copy: impl Fn(usize, &mut [u8])) {
-        self.walk(address, packed.len().div_ceil(self.size.max(1)), &mut packed, &copy);
+    /// Gives each run of the items at `address` the next bytes of `packed`, until there are none.
+    pub fn each_run(
+        &self,
+        address: usize,
+        mut packed: &mut [u8],
+        mut copy: impl FnMut(usize, &mut [u8]),
+    ) {
+        self.runs(address, packed.len(), |at, len| {
+            copy(at, packed.split_off_mut(..len).unwrap_or_default())
+        });
     }
 
-    /// Gives each run of `count` items the next bytes of `packed`, until there are none.
+    /// Visits the address and the length of each run of the items at `address`, for so many bytes.
+    pub fn runs(&self, address: usize, mut bytes: usize, mut visit: impl FnMut(usize, usize)) {
+        self.walk(address, bytes.div_ceil(self.size.max(1)), &mut bytes, &mut visit);
+    }
+
     fn walk(
         &self,
         address: usize,
         count: usize,
-        packed: &mut &mut [u8],
-        copy: &impl Fn(usize, &mut [u8]),
+        left: &mut usize,
+        visit: &mut impl FnMut(usize, usize),
     ) {
         let (count, size) =
             if self.is_dense() { (1, count * self.size) } else { (count, self.size) };
         for nth in 0..count as isize {
-            if packed.is_empty() || size == 0 {
+            if *left == 0 || size == 0 {
                 return;
             }
             let item = address.wrapping_add_signed(nth.wrapping_mul(self.extent));
             match &self.shape {
                 Shape::Run(offset) => {
-                    let run = packed.split_off_mut(..size.min(packed.len()));
-                    copy(item.wrapping_add_signed(*offset), run.unwrap_or_default());
+                    let len = size.min(*left);
+                    *left -= len;
+                    visit(item.wrapping_add_signed(*offset), len);
                 }
                 Shape::Blocks(blocks, types) => {
                     for (&(offset, count), inner) in blocks.iter().zip(types.iter().cycle()) {
-                        inner.walk(item.wrapping_add_signed(offset), count as usize, packed, copy);
+                        inner.walk(item.wrapping_add_signed(offset), count as usize, left, visit);
                     }
                 }
             }
@@ -123,7 +157,8 @@ impl Typemap {
     }
 
     fn shared(handle: usize, known: &mut Known) -> Option<Arc<Self>> {
-        if let Some(map) = known.get(&handle) {
+        // Open MPI gives copies of a type's parts, and uses their handles again once they are freed.
+        if let Some(map) = known.get(&handle).filter(|_| abi().has_int_handles) {
             return Some(map.clone());
         }
         let datatype = Datatype::of(handle)?;
@@ -136,6 +171,7 @@ impl Typemap {
         if types == 0 || datatype.size == 0 {
             return Some(Self::predefined(datatype));
         }
+        let kind = (abi().constructor_in_mpich)(kind);
         let mut contents = read_contents(datatype.handle, counts)?;
         let types = contents.handles.iter().map(|&handle| Self::shared(handle, known));
         let mut types: Vec<_> = types.collect::<Option<_>>()?;
@@ -171,7 +207,7 @@ impl Typemap {
             (SUBARRAY | DARRAY, [numbers @ .., order]) => {
                 let mut axes =
                     if kind == SUBARRAY { subarray_axes(numbers) } else { darray_axes(numbers) };
-                if *order == ORDER_C {
+                if *order == abi().order_c {
                     axes.reverse();
                 }
                 types = vec![axes.into_iter().fold(types.pop()?, Self::along)];
@@ -217,11 +253,11 @@ fn darray_axes(numbers: &[isize]) -> Vec<Axis> {
         let [length, rule, given, ranks] = [0, 1, 2, 3].map(|list| numbers[3 + list * axes + nth]);
         // The grid of ranks is in C's order, whatever the array's.
         later_ranks /= ranks;
-        let block = match (rule, given) {
-            (DISTRIBUTE_NONE, _) => return (length, vec![(0, length)]),
-            (DISTRIBUTE_CYCLIC, DISTRIBUTE_DFLT_DARG) => 1,
-            (_, DISTRIBUTE_DFLT_DARG) => (length + ranks - 1) / ranks,
-            _ => given,
+        let block = match given == abi().default_block {
+            _ if rule == abi().undistributed => return (length, vec![(0, length)]),
+            true if rule == abi().cyclic => 1,
+            true => (length + ranks - 1) / ranks,
+            false => given,
         };
         let first = rank / later_ranks % ranks * block;
         let starts = (first..length).step_by((ranks * block).max(1) as usize);
