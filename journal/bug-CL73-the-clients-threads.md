@@ -1,4 +1,4 @@
-# CL73: the client's threads outlive `main`, and copy its thread-local variables (mostly fixed)
+# CL73: the client's threads outlive `main`, and copy its thread-local variables
 
 **Found by** an independent tester of the fixes of CL68 and CL69.
 
@@ -20,4 +20,4 @@ Each library thread drops the pages of zeros in its copy of the thread-local var
 
 **Cost.** A new library thread reads its copy once, if that has over 512 KiB.
 
-**What is left.** Only a thread can give its own key a value. So a main thread that never connects is not noticed, and the program does not end: the case `connected_elsewhere`. Polling in every process would cover that, and was not built.
+**A main thread that never connects** cannot be given a key's value. So if another thread is the first to start a library thread, the watcher starts at once, and reads `/proc/self/stat` twice a second until `main` has ended. The case is `connected_elsewhere`.

@@ -160,7 +160,6 @@ def test_an_early_thread_that_blocks_all_signals_may_use_a_view_without_exec(run
 
 
 @pytest.mark.parametrize("preload", [False, True], ids=["without exec", "control"])
-@pytest.mark.open_bug("CL24", raises=AssertionError)
 def test_an_early_python_thread_that_blocks_all_signals_may_use_a_view(
     stand_ins, monkeypatch, preload
 ):
@@ -174,6 +173,39 @@ def test_an_early_python_thread_that_blocks_all_signals_may_use_a_view(
             print(thread.submit(x.item, 1 << 34).result())
     """
     assert finish(stand_ins.start(0, code, preload=preload)) == "0"
+
+
+def test_an_early_timer_may_use_a_view_and_all_threads_still_change_user(run_c):
+    source = r"""
+        static void report(union sigval unused) { exit(!printf("%d\n", fault())); }
+        int main(void) {
+            timer_t timer;
+            struct sigevent event = {.sigev_notify = SIGEV_THREAD, .sigev_notify_function = report};
+            timer_create(CLOCK_MONOTONIC, &event, &timer);
+            open_view();
+            if (setuid(getuid())) return 1;
+            timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1}, NULL);
+            for (;;) pause();
+        }
+    """
+    assert run_c(WITHOUT_EXEC + OPEN_VIEW + source, SALTPAN_FAULTS="signal") == "0"
+
+
+@pytest.mark.open_bug("CL24")
+@pytest.mark.parametrize("faults", ["signal", "user"], ids=["signal", "control"])
+def test_a_context_that_blocks_all_signals_may_use_a_view(run_c, faults):
+    source = r"""
+        #include <ucontext.h>
+        int main(void) {
+            static volatile int has_switched;
+            ucontext_t context;
+            open_view();
+            getcontext(&context);
+            if (!has_switched++) sigfillset(&context.uc_sigmask), setcontext(&context);
+            printf("%d\n", fault());
+        }
+    """
+    assert run_c(OPEN_VIEW + source, SALTPAN_FAULTS=faults) == "0"
 
 
 def test_a_timers_thread_may_use_a_view(run_c):

@@ -29,7 +29,6 @@ def _start_heat(stand_ins, dir, more):
     return subprocess.Popen(command, env=stand_ins.env, stdout=subprocess.PIPE, text=True)
 
 
-@pytest.mark.open_bug("CL73", cases=["connected_elsewhere"], raises=subprocess.TimeoutExpired)
 @pytest.mark.parametrize(
     "start",
     ["work(words)", "pthread_create(&(pthread_t){0}, 0, work, words)"],

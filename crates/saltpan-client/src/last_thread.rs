@@ -4,12 +4,15 @@
 
 use std::ffi::c_void;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use crate::per_process::PerProcess;
 use crate::{background, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+const LOOK_AT_MAIN_EVERY: Duration = Duration::from_millis(500);
 
 /// How many threads the library has, at least.
 fn own_threads() -> &'static Mutex<usize> {
@@ -24,29 +27,52 @@ pub(crate) fn counted(body: impl FnOnce()) {
     *lock(own_threads()) -= 1;
 }
 
-/// On the main thread, has its `pthread_exit` noticed. Returning from `main` runs no key's destructor.
+/// Has the main thread's `pthread_exit` noticed. Only that thread can give its own key a value, so if another
+/// comes here first, a thread looks now and then. Returning from `main` runs no key's destructor.
 pub(crate) fn watch_main() {
     extern "C" fn at_pthread_exit(_: *mut c_void) {
-        let _ = background::spawn("saltpan-last", Vec::new(), await_last_thread);
+        start_looking();
     }
-    static IS_WATCHED: PerProcess<()> = PerProcess::new();
-    if rustix::thread::gettid() == rustix::process::getpid() {
+    let has_key = &watch().has_key;
+    if rustix::thread::gettid() != rustix::process::getpid() {
+        if !has_key.load(SeqCst) {
+            start_looking();
+        }
+    } else if !has_key.swap(true, SeqCst) {
         // SAFETY: the key is a new one, and its value is never used.
-        IS_WATCHED.get(
-            |_| true,
-            || unsafe {
-                let mut key = 0;
-                if libc::pthread_key_create(&mut key, Some(at_pthread_exit)) == 0 {
-                    libc::pthread_setspecific(key, std::ptr::dangling());
-                }
-            },
-        );
+        unsafe {
+            let mut key = 0;
+            if libc::pthread_key_create(&mut key, Some(at_pthread_exit)) == 0 {
+                libc::pthread_setspecific(key, std::ptr::dangling());
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Watch {
+    has_key: AtomicBool,
+    is_looking: AtomicBool,
+}
+
+fn watch() -> &'static Watch {
+    static OF_PROCESS: PerProcess<Watch> = PerProcess::new();
+    OF_PROCESS.get(|_| true, Watch::default)
+}
+
+fn start_looking() {
+    if !watch().is_looking.swap(true, SeqCst) {
+        let _ = background::spawn("saltpan-last", Vec::new(), await_last_thread);
     }
 }
 
 fn await_last_thread() {
-    while are_only_own_left() != Some(true) {
-        std::thread::sleep(LOOK_EVERY);
+    loop {
+        match threads_after_main() {
+            Some(0) => break,
+            Some(_) => std::thread::sleep(LOOK_EVERY),
+            None => std::thread::sleep(LOOK_AT_MAIN_EVERY),
+        }
     }
     // The program's exit handlers need its descriptors, and may touch views.
     // SAFETY: a zeroed signal set is empty, and no thread of the program's is left to call `exit` too.
@@ -59,12 +85,13 @@ fn await_last_thread() {
     });
 }
 
-fn are_only_own_left() -> Option<bool> {
+/// How many threads the program has at most, once its main one has ended.
+fn threads_after_main() -> Option<usize> {
     let own = lock(own_threads());
     let stat = std::fs::read("/proc/self/stat").ok()?;
     let after_name = stat.rsplit(|&byte| byte == b')').next()?;
     let fields = Vec::from_iter(str::from_utf8(after_name).ok()?.split_whitespace());
     // The main thread is counted until the process ends.
     let (state, threads) = (*fields.first()?, fields.get(17)?.parse::<usize>().ok()?);
-    Some(state == "Z" && threads == *own + 1)
+    threads.checked_sub(*own + 1).filter(|_| state == "Z")
 }

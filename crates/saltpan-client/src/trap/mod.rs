@@ -9,6 +9,7 @@ mod grace;
 mod heritage;
 mod kernel_faults;
 mod signal;
+mod signal_masks;
 mod span;
 mod spill_pages;
 pub(crate) mod threads;

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use rustix::io::{Errno, Result};
 use rustix::thread::futex;
 
-use super::{Fault, Waker};
+use super::{Fault, Waker, signal_masks};
 use crate::interposer;
 use crate::per_process;
 
@@ -80,6 +80,7 @@ impl Signals {
         GENERATION.store(per_process::generation(), Ordering::SeqCst);
         interposer::keep_fault_handler();
         Self.come_first()?;
+        signal_masks::unblock_faults_in_other_threads();
         Ok(Self)
     }
 
