@@ -44,4 +44,5 @@ def test_default_integers_of_eight_bytes_never_reach_the_library(tmp_path, lenie
     flags = subprocess.check_output([COMMAND, "flags", "--fortran"], text=True).split()
     command = ["gfortran", "-fsyntax-only", "-fdefault-integer-8", lenient, *flags]
     build = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
-    assert build.returncode != 0 and "Type mismatch" in build.stderr
+    assert build.returncode != 0
+    assert "Type mismatch" in build.stderr
