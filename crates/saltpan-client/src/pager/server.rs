@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use saltpan_paging::{Access, Action, PageSetId, Policy, Runs, ViewId};
+use saltpan_paging::{Access, Action, PageSetId, Policy, RESIDENT_BLOCKS, Runs, ViewId};
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::{Call, Handle, Reply, ToNode};
 
@@ -788,10 +788,17 @@ impl Server {
         !victims.is_empty()
     }
 
-    /// Lets go of a dead node's cache. Small views and pins keep copies; the rest is lost with it.
+    /// Lets go of a dead node's cache. Pins and the first small views keep copies; the rest is lost with it.
+    /// Nobody grants the copies, and they are made beside the whole cache, so they must fit in its slack.
     fn release_cache(&mut self) {
+        let mut room_bytes = (self.allowance.budget.ahead_bytes / self.allowance.room.programs)
+            .max(RESIDENT_BLOCKS * BLOCK_BYTES);
         for (&id, view) in self.views.iter_mut().filter(|(_, view)| view.usage.cached > 0) {
-            let lost = view.copy_cached(self.policy.is_resident(id));
+            let is_copied = self.policy.is_resident(id) && room_bytes > 0;
+            if is_copied {
+                room_bytes = room_bytes.saturating_sub(view.usage.cached);
+            }
+            let lost = view.copy_cached(is_copied);
             lost.iter().for_each(|&batch| self.policy.handle_failure(id, batch));
             view.evict(&lost, &self.policy);
         }
