@@ -47,7 +47,6 @@ _PARENT = """
 
 
 @pytest.mark.usefixtures("all_spilled")
-@pytest.mark.open_bug("CL79", cases=["inherited"], raises=AssertionError, shows="often")
 @pytest.mark.parametrize("touches", ["own", "inherited"])
 def test_a_child_outlives_a_time_of_full_flash(start_pool, unprivileged, touches):
     """The pool is empty by the time that it touches a new array of its own, or inherited ones."""
@@ -89,7 +88,6 @@ _WRITER = """
 """
 
 
-@pytest.mark.open_bug("CL80", raises=AssertionError, shows="often")
 def test_idle_workers_of_a_doomed_writer_stop_no_writer(start_pool, unprivileged):
     stand_ins = start_pool(5, "--flash", "64MiB")
     # It keeps the user's share of node 0's flash. In the end the other four nodes are empty.

@@ -104,6 +104,8 @@ pub(super) struct Backing {
     storing: BTreeMap<u64, Store>,
     /// How many there have ever been.
     pub(super) stores_sent: u64,
+    /// It has its parent process's stores too.
+    pub(super) is_inherited: bool,
     /// The offsets whose writes had to be thrown away, for `store_failure`.
     discarded: RangeSet<u64>,
     store_failure: Option<Error>,
@@ -141,6 +143,7 @@ impl Backing {
             at_node,
             storing,
             stores_sent: 0,
+            is_inherited: false,
             discarded,
             store_failure,
             read_failure: None,
@@ -438,6 +441,11 @@ impl Backing {
         if let &Reply::Pinned { slot } = reply {
             self.link().tell(&ToNode::UnpinUnused { slots: vec![slot] });
         }
+    }
+
+    /// Whether the node may hold bytes for it that were never committed.
+    pub(super) fn may_have_writes(&self) -> bool {
+        self.stores_sent > 0 || self.is_inherited
     }
 
     /// How many stores are under way.

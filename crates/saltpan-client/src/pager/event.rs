@@ -26,6 +26,7 @@ pub(super) enum Event {
         span: Span,
         spec: Box<ViewSpec>,
         origin: Arc<Mutex<Origin>>,
+        is_inherited: bool,
     },
     Fault {
         view: u64,

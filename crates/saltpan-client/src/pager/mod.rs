@@ -105,6 +105,7 @@ impl Pager {
             span,
             spec: spec.into(),
             origin: Arc::clone(&origin),
+            is_inherited: fenced.is_some(),
         });
         Ok(Paged {
             address,

@@ -135,8 +135,9 @@ impl Server {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Open { view, span, spec, origin } => {
-                let backing = Backing::new((view, self.events.clone()), span, *spec, origin);
+            Event::Open { view, span, spec, origin, is_inherited } => {
+                let mut backing = Backing::new((view, self.events.clone()), span, *spec, origin);
+                backing.is_inherited = is_inherited;
                 self.policy.handle_open(view, backing.info());
                 self.views.insert(view, PagedView::new(backing));
                 self.take_actions();
@@ -216,7 +217,7 @@ impl Server {
     /// Once a store has failed, the node takes none for any view of that transaction.
     fn fail_writers(&mut self, txn: Handle, error: &Error) {
         let backings = self.views.values_mut().map(|view| &mut view.backing);
-        let writers = backings.filter(|it| it.range.txn.handle == txn && it.stores_sent > 0);
+        let writers = backings.filter(|it| it.range.txn.handle == txn && it.may_have_writes());
         writers.for_each(|backing| backing.fail(error.clone()));
     }
 

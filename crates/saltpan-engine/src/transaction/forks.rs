@@ -9,12 +9,13 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use saltpan_proto::Result;
+use saltpan_proto::{Error, Result};
 use saltpan_runtime::Buffer;
 
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::write_set::{WriteSet, Written};
+use super::write_state::WriteState;
 use super::{OpenRange, Plan, Transaction};
 use crate::shards::Urgency;
 
@@ -22,17 +23,22 @@ use crate::shards::Urgency;
 #[derive(Default)]
 pub(super) struct Forks {
     write_sets: Mutex<Vec<Weak<WriteSet>>>,
+    /// Each with the state by which its program is told to take bytes back.
+    states: Mutex<Vec<(Weak<WriteSet>, Weak<WriteState>)>>,
     /// What writes the copies, one at a time. It holds none of them: the forks do.
     copier: tokio::sync::Mutex<Option<(WriteSet, Arc<Outgoing>)>>,
 }
 
 impl Forks {
     /// Forks a write set. The lock keeps a write or a copy from passing the new one by.
-    pub fn add(&self, fork: impl FnOnce() -> WriteSet) -> Arc<WriteSet> {
+    pub fn add(&self, state: &Arc<WriteState>, fork: impl FnOnce() -> WriteSet) -> Arc<WriteSet> {
         let mut write_sets = self.write_sets.lock();
         let write_set = Arc::new(fork());
         write_sets.retain(|write_set| write_set.strong_count() > 0);
         write_sets.push(Arc::downgrade(&write_set));
+        let mut states = self.states.lock();
+        states.retain(|(write_set, _)| write_set.strong_count() > 0);
+        states.push((Arc::downgrade(&write_set), Arc::downgrade(state)));
         write_set
     }
 
@@ -51,7 +57,7 @@ impl Forks {
     }
 }
 
-/// The range of a temporary, or of a fork, as its extents know it.
+/// A range and its forks, as its extents know them.
 #[derive(Clone)]
 pub(super) struct Family {
     writer: Weak<WriteSet>,
@@ -63,12 +69,29 @@ impl Family {
         Self { writer: Arc::downgrade(&range.write_set), forks: Arc::downgrade(&range.forks) }
     }
 
+    /// The forks, unless the extent's writer still has it.
+    fn sole_holders(&self, extent: &OpenExtent) -> Option<Arc<Forks>> {
+        self.forks.upgrade().filter(|_| !self.writer.upgrade().is_some_and(|it| it.names(extent)))
+    }
+
+    /// Fails the forks that alone have a stranded extent, so that their programs take its bytes back.
+    /// False if its writer still has it.
+    pub fn recall(&self, extent: &OpenExtent, error: &Error) -> bool {
+        let Some(forks) = self.sole_holders(extent) else { return false };
+        let states = forks.states.lock().clone();
+        for (write_set, state) in states {
+            if let Some((write_set, state)) = write_set.upgrade().zip(state.upgrade())
+                && write_set.names(extent)
+            {
+                state.note_stranded(state.fail(error.clone()));
+            }
+        }
+        true
+    }
+
     /// Takes an extent from the forks, unless its writer still has it. Their reads of it then fail.
     pub fn disinherit(&self, extent: &OpenExtent) {
-        let Some(forks) = self.forks.upgrade() else { return };
-        if self.writer.upgrade().is_some_and(|writer| writer.names(extent)) {
-            return;
-        }
+        let Some(forks) = self.sole_holders(extent) else { return };
         let write_sets = forks.write_sets.lock();
         let heirs = write_sets.iter().filter_map(Weak::upgrade);
         // The writer may have been about to name it.

@@ -1,5 +1,6 @@
 //! What a transaction shares with the extents that it writes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ struct State {
     is_unattended: bool,
     /// Only a temporary or a fork has one.
     family: Option<Family>,
+    /// Those of its ranges that write and have been forked, by position.
+    forked: BTreeMap<usize, Family>,
     /// How many end calls are under way.
     committing: u32,
     /// For each placement under way, the version of the membership when it began.
@@ -202,6 +205,14 @@ impl WriteState {
 
     pub fn family(&self) -> Option<Family> {
         self.state.lock().family.clone()
+    }
+
+    pub fn note_forked(&self, position: usize, family: Family) {
+        self.state.lock().forked.insert(position, family);
+    }
+
+    pub fn forked(&self) -> Vec<Family> {
+        self.state.lock().forked.values().cloned().collect()
     }
 
     pub fn note_stranded(&self, error: Error) {

@@ -40,6 +40,8 @@ pub(super) struct OpenExtent {
     discards: Discards,
     /// Its last top-up could not read it.
     is_lost: AtomicBool,
+    /// It was stranded, and has gone to this node's flash although its user's share of that is full.
+    is_beyond_share: AtomicBool,
     /// Present while it is filling, and is held for a pack. Locked after `stage`.
     hold: Mutex<Option<Hold>>,
     /// The packs that have a copy of it, the latest last, each with where that starts.
@@ -135,6 +137,7 @@ impl OpenExtent {
             repairing: <_>::default(),
             discards: Discards::default(),
             is_lost: false.into(),
+            is_beyond_share: false.into(),
             hold: Mutex::default(),
             packs: Mutex::default(),
         })

@@ -4,6 +4,7 @@
 //! this node's flash as a temporary, or else stays in memory until there is room for that, or the
 //! program takes it back. So does a temporary's own extent that the flash turns down.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -26,8 +27,10 @@ const WAIT_FOR_STRANDED: Duration = Duration::from_secs(3);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl OpenExtent {
+    /// Whether it counts towards the bound at which its user's writers are stopped.
     pub fn is_stranded(&self) -> bool {
         matches!(*self.stage.lock(), Stage::Stranded { .. })
+            || self.is_beyond_share.load(Ordering::SeqCst)
     }
 
     pub(super) fn strand(self: &Arc<Self>, stored: Stored, error: Error) {
@@ -38,13 +41,20 @@ impl OpenExtent {
         node.host.spawn(spill_when_there_is_room(Arc::downgrade(self)));
     }
 
-    /// No program takes back a temporary's stranded extent that only forks still have. They lose it
-    /// rather than stop their user's writers.
-    fn take_from_forks_if_in_the_way(&self) {
-        let is_in_the_way = self.txn.node.stranded.excess_bytes(self.txn.payer) > 0;
-        if let Some(family) = self.txn.family().filter(|_| is_in_the_way) {
+    /// If it stops its user's writers and only forks still have it, their programs are told to take it
+    /// back. They may be stopped, so those of a temporary lose it if that has freed nothing since the
+    /// last call, at which the excess was `last_excess_bytes`.
+    fn take_from_forks_if_in_the_way(&self, last_excess_bytes: &mut Option<u64>) {
+        let excess_bytes = self.txn.node.stranded.excess_bytes(self.txn.payer);
+        let families = if excess_bytes > 0 { self.txn.forked() } else { Vec::new() };
+        let error =
+            Error::NoSpace("this node's flash had no room for what a fork inherited".into());
+        let is_recalled = families.iter().filter(|it| it.recall(self, &error)).count() > 0;
+        let is_stuck = last_excess_bytes.is_some_and(|last| excess_bytes >= last);
+        if let Some(family) = self.txn.family().filter(|_| is_stuck) {
             family.disinherit(self);
         }
+        *last_excess_bytes = is_recalled.then_some(excess_bytes);
     }
 
     /// What stands in its place in a fork that has lost it.
@@ -87,6 +97,7 @@ pub(super) async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
 
 /// Its program may be stopped, and so take nothing back.
 async fn spill_when_there_is_room(weak: Weak<OpenExtent>) {
+    let mut excess_bytes = None;
     loop {
         sleep(SPILL_AGAIN_AFTER).await;
         let Some(extent) = weak.upgrade() else { return };
@@ -100,11 +111,12 @@ async fn spill_when_there_is_room(weak: Weak<OpenExtent>) {
         let payer = if is_in_the_way { Payer::Operator } else { extent.txn.payer };
         let nowhere = Placed::nowhere(extent.id, &stored);
         let Ok(placed) = extent.spill_for(payer, nowhere, stored.bytes, id).await else {
-            extent.take_from_forks_if_in_the_way();
+            extent.take_from_forks_if_in_the_way(&mut excess_bytes);
             continue;
         };
         let shard = placed.extent.shards().next();
         let stage = Stage::Placed(placed.clone(), Location::new(placed.extent));
+        extent.is_beyond_share.store(is_in_the_way, Ordering::SeqCst);
         let old = std::mem::replace(&mut *extent.stage.lock(), stage);
         if let (true, Stage::Stranded { stored, mut charge }, Some((_, key))) =
             (is_in_the_way, old, shard)
@@ -128,12 +140,14 @@ async fn charge_when_there_is_room(
     bytes: u64,
     _charge: StrandedCharge,
 ) {
+    let mut excess_bytes = None;
     while let Some(extent) = extent.upgrade() {
         let (node, payer) = (&extent.txn.node, extent.txn.payer);
         if let Ok(admitted) = admit(node, (payer, ShardUse::Temporary), key, bytes) {
+            extent.is_beyond_share.store(false, Ordering::SeqCst);
             return admitted.keep();
         }
-        extent.take_from_forks_if_in_the_way();
+        extent.take_from_forks_if_in_the_way(&mut excess_bytes);
         drop(extent);
         sleep(SPILL_AGAIN_AFTER).await;
     }
