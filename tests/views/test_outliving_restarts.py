@@ -107,6 +107,58 @@ def test_a_second_handover_is_about_as_small_as_the_first(start_pool) -> None:
     assert sizes[1] < 3 * sizes[0]
 
 
+def test_a_written_view_outlives_restarts_and_then_drains(start_pool) -> None:
+    stand_ins = start_pool(8, memory="128MiB")
+    code = """
+        want = np.frombuffer(np.random.default_rng(1).bytes(1 << 20), "u4")
+        with pool.create("a", (160, want.size), "u4").write() as y:
+            for i, row in enumerate(y):
+                row[:] = want ^ i
+            while True:
+                print(all((row == want ^ i).all() for i, row in enumerate(y)))
+                input()
+    """
+    program = stand_ins.start(7, code)
+    program.hear()
+    for _ in range(2):
+        stand_ins.stop(7)
+        stand_ins.up()
+        program.tell()
+        assert program.hear() == "True"
+    for node in range(3):
+        assert "can be switched off" in stand_ins.command("drain", node).stdout
+        stand_ins.kill(node)
+    program.tell()
+    assert program.hear() == "True"
+
+
+def test_children_forked_during_restarts_have_the_views_of_every_connection(start_pool) -> None:
+    stand_ins = start_pool(5)
+    code = """
+        import contextlib, select
+        stack, views, ends = contextlib.ExitStack(), [], set()
+        for nth in range(4):
+            array = saltpan.connect().create(f"a{nth}", 2 << 20, "i8", fill_value=1)
+            views.append(stack.enter_context(array.update() if nth == 1 else array.read()))
+        print("forking")
+        while not select.select([sys.stdin], [], [], 0)[0]:
+            views[1][1:] += 1
+            if (child := os.fork()) == 0:
+                os._exit(0 if all(view[0] == 1 for view in views) else 9)
+            ends.add(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]))
+        print(ends)
+        os._exit(0)
+    """
+    program = stand_ins.start(4, code)
+    program.hear()
+    for _ in range(10):
+        time.sleep(0.5)
+        stand_ins.stop(4)
+        stand_ins.up()
+    program.tell()
+    assert program.hear() == "{0}"
+
+
 def test_a_start_that_fails_loses_no_spill(start_pool, tmp_path) -> None:
     stand_ins = start_pool(5)
     code = """

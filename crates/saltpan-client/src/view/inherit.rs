@@ -93,33 +93,44 @@ impl Snapshots {
             }
         }
         let wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
-        let prepare = |(session, views): (_, Vec<_>)| {
-            let prepared = Self::prepare_across_restarts(&session, &views, wait_limit);
-            prepared.inspect_err(|error| warn_of("views or spilled arrays", error)).ok()
-        };
-        by_session.into_values().filter_map(prepare).map(|it| Box::new(it) as _).collect()
+        let prepared =
+            Self::prepare_across_restarts(&Vec::from_iter(by_session.into_values()), wait_limit);
+        let warn =
+            |it: Result<_>| it.inspect_err(|error| warn_of("views or spilled arrays", error));
+        prepared.into_iter().flat_map(warn).map(|it| Box::new(it) as _).collect()
     }
 
-    /// Waits for a node that is restarting, and starts again if it goes meanwhile.
+    /// Waits for nodes that are restarting. If one goes meanwhile, it starts again with every session,
+    /// since no view may be held while it waits, and the earlier snapshots may have gone too.
     fn prepare_across_restarts(
-        parent: &Arc<Session>,
-        all: &[Arc<Shared>],
+        sessions: &[(Arc<Session>, Vec<Arc<Shared>>)],
         mut wait_limit: WaitLimit,
-    ) -> Result<Self> {
-        let origins = || all.iter().filter_map(|view| view.paged()).map(Paged::origin);
-        loop {
-            while origins().any(|origin| origin.is_awaited()) {
-                std::thread::sleep(wait_limit.next_sleep()?.min(TRY_EVERY));
+    ) -> Vec<Result<Self>> {
+        let views = || sessions.iter().flat_map(|(_, views)| views);
+        let origins = |views: &[Arc<Shared>]| {
+            Vec::from_iter(views.iter().filter_map(|view| view.paged()).map(Paged::origin))
+        };
+        'again: loop {
+            while views().filter_map(|view| view.paged()).any(|it| it.origin().is_awaited())
+                && let Ok(sleep) = wait_limit.next_sleep()
+            {
+                std::thread::sleep(sleep.min(TRY_EVERY));
             }
-            let before = Vec::from_iter(origins().filter(|origin| origin.check().is_ok()));
-            let error = match Self::prepare(Arc::clone(parent), all.to_vec(), wait_limit) {
-                Ok(prepared) => return Ok(prepared),
-                Err(error) => error,
-            };
-            // A node that is stopping takes no new connection, and ends the old ones only when it exits.
-            if !before.first().is_some_and(|origin| origin.is_going(wait_limit)) {
-                return Err(error);
+            let mut all: Vec<Result<Self>> = Vec::new();
+            for (session, views) in sessions {
+                let before = origins(views).into_iter().find(|origin| origin.check().is_ok());
+                let prepared = Self::prepare(Arc::clone(session), views.clone(), wait_limit);
+                // A node that is stopping takes no new connection, and ends the old ones only when it exits.
+                let is_restarting = prepared.is_err()
+                    && (before.is_some_and(|origin| origin.is_going(wait_limit))
+                        || origins(views).iter().any(|origin| origin.is_awaited()));
+                if is_restarting && wait_limit.next_sleep().is_ok() {
+                    all.iter().flatten().flat_map(Self::paged).for_each(|it| drop(it.release()));
+                    continue 'again;
+                }
+                all.push(prepared);
             }
+            return all;
         }
     }
 

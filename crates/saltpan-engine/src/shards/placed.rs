@@ -34,6 +34,12 @@ impl Placed {
         Self { incarnations: vec![None; extent.holders.len()], extent }
     }
 
+    /// An extent that an earlier process placed. Each holder counts as lapsed until it has been asked again.
+    pub fn unconfirmed(extent: Extent) -> Self {
+        let incarnations = extent.holders.iter().map(|it| it.map(|_| Incarnation(0))).collect();
+        Self { incarnations, extent }
+    }
+
     /// The incarnations that a commit must vouch for.
     pub fn incarnations(&self) -> impl Iterator<Item = (NodeId, Incarnation)> + '_ {
         self.extent

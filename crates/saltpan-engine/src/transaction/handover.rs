@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -122,17 +122,19 @@ impl Handover {
     }
 
     fn add(&mut self, name: (TxnId, u32), pid: u32, txn: &Transaction) {
-        let mut has_sent_shards = false;
+        let mut writer = None;
         let mut save_run = |written| match written {
             Written::Fill => SavedRun::Fill,
             Written::Zeros => SavedRun::Zeros,
             Written::In { extent, shift } => {
-                let (extent, offset) = extent.home();
+                let (written_by, (extent, offset)) = (extent.writer(), extent.home());
                 let shift = shift + offset as i64;
                 if !self.extents.contains_key(&extent.id()) {
                     self.extents.extend(extent.placed().map(|it| (extent.id(), it.extent)));
                 }
-                has_sent_shards |= self.extents.get(&extent.id()).is_some_and(|it| !is_spilled(it));
+                if self.extents.get(&extent.id()).is_some_and(|it| !is_spilled(it)) {
+                    writer = Some(if written_by.is_read_only() { txn.id } else { written_by });
+                }
                 SavedRun::In { extent: extent.id(), shift }
             }
         };
@@ -157,7 +159,7 @@ impl Handover {
             user: txn.user.clone(),
             version: txn.version,
             pins: needed_pins(txn),
-            writer: (has_sent_shards && !outgoing.has_committed()).then_some(txn.id),
+            writer: writer.filter(|_| !outgoing.has_committed()),
             ranges,
         });
     }
@@ -170,10 +172,13 @@ impl Handover {
 
     /// Must come before the node's first heartbeat, which says what is still needed.
     pub(crate) fn restore(self, node: &Arc<Node>) -> Vec<Unclaimed> {
-        let mut extents = Extents { saved: self.extents, spilled: BTreeMap::new() };
+        let mut extents =
+            Extents { saved: self.extents, restored: BTreeMap::new(), writers: BTreeMap::new() };
         let mut maps = Maps::new();
         let restore = |txn: SavedTxn| txn.restore(node, &mut extents, &mut maps);
-        self.transactions.into_iter().flat_map(restore).collect()
+        let unclaimed = self.transactions.into_iter().flat_map(restore).collect();
+        extents.writers.into_values().for_each(|writer| keep_shards(node, writer));
+        unclaimed
     }
 }
 
@@ -232,8 +237,11 @@ impl Transaction {
 /// The extents of a handover.
 struct Extents {
     saved: BTreeMap<ExtentId, Extent>,
-    /// Forks share these, and the last to let go of one deletes it.
-    spilled: BTreeMap<ExtentId, Arc<OpenExtent>>,
+    /// Forks share these, and the last to let go of a spilled one deletes it. The others are by writer,
+    /// since those that share a pack need not all commit.
+    restored: BTreeMap<(Option<TxnId>, ExtentId), Arc<OpenExtent>>,
+    /// What looks after the extents of each transaction that had not committed.
+    writers: BTreeMap<TxnId, Arc<Outgoing>>,
 }
 
 /// The maps of a handover, by user, array and version.
@@ -247,21 +255,32 @@ impl SavedTxn {
             [(); 2].map(|()| WriteState::new(node.clone(), node.read_only_id(), payer));
         // Only the directory may free shards on other nodes: they may have been committed.
         sent.mark_proposed();
-        if let Some(writer) = writer {
-            keep_shards(node, writer, Arc::downgrade(&sent));
-        }
-        let mut others = BTreeMap::new();
-        let mut extent_of = |id| match extents.saved.get(&id) {
-            Some(extent) if is_spilled(extent) => extents
-                .spilled
-                .entry(id)
-                .or_insert_with(|| restore_spilled(&spills, extent))
-                .clone(),
-            saved => {
-                let problem = "they had reached no flash when this program's node stopped";
-                let saved = || saved.cloned().ok_or_else(|| Error::Unavailable(problem.into()));
-                others.entry(id).or_insert_with(|| OpenExtent::finished(&sent, saved())).clone()
-            }
+        let uncommitted = writer.map(|id| {
+            let outgoing =
+                extents.writers.entry(id).or_insert_with(|| Outgoing::new(node.clone(), id, payer));
+            outgoing.mark_proposed();
+            outgoing.end();
+            outgoing.clone()
+        });
+        let mut extent_of = |id| {
+            let saved = extents.saved.get(&id);
+            let restore = || match (saved, &uncommitted) {
+                (Some(extent), _) if is_spilled(extent) => restore_spilled(&spills, extent),
+                (Some(extent), Some(it)) if !it.id.is_read_only() => {
+                    it.look_after(OpenExtent::adopted(it, extent.clone()))
+                }
+                // Older handovers name a fork in the writer's place, and no shard can be placed under that.
+                (Some(extent), Some(it)) => {
+                    it.look_after(OpenExtent::finished(it, Ok(extent.clone())))
+                }
+                _ => {
+                    let problem = "they had reached no flash when this program's node stopped";
+                    let saved = saved.cloned().ok_or_else(|| Error::Unavailable(problem.into()));
+                    OpenExtent::finished(&sent, saved)
+                }
+            };
+            let writer = writer.filter(|_| !saved.is_some_and(is_spilled));
+            extents.restored.entry((writer, id)).or_insert_with(restore).clone()
         };
         let only_pins = (ranges.is_empty() && !pins.is_empty()).then_some(None);
         let pins = Arc::new(parking_lot::Mutex::new(vec![node.pins.pin(pins, pid)]));
@@ -343,11 +362,11 @@ fn restore_spilled(txn: &Arc<WriteState>, extent: &Extent) -> Arc<OpenExtent> {
 }
 
 /// Has the directory keep this node's uncommitted shards for as long as any extent of `sent` is left.
-fn keep_shards(node: &Arc<Node>, writer: TxnId, sent: Weak<WriteState>) {
+fn keep_shards(node: &Arc<Node>, sent: Arc<Outgoing>) {
+    let (writer, node_for_task) = (sent.id, node.clone());
     node.lease.writers.lock().insert(writer);
-    let node_for_task = node.clone();
     node.host.spawn(async move {
-        while sent.strong_count() > 0 {
+        while sent.has_extents() {
             sleep(LOOK_FOR_VIEWS_EVERY).await;
         }
         node_for_task.lease.writers.lock().remove(&writer);

@@ -66,7 +66,11 @@ impl Outgoing {
         if *self.topping_up.borrow() {
             let _ = timeout(GIVE_WAY_FOR, self.topping_up.subscribe().wait_for(|&is| !is)).await;
         }
-        let extent = open.await;
+        self.look_after(open.await)
+    }
+
+    /// Has an extent topped up as its holders leave, and has drains wait for that.
+    pub fn look_after(self: &Arc<Self>, extent: Arc<OpenExtent>) -> Arc<OpenExtent> {
         let mut extents = self.extents.lock();
         if extents.is_empty() && !self.id.is_read_only() {
             self.node.open_writes.insert(Arc::<Self>::downgrade(self));
@@ -82,6 +86,10 @@ impl Outgoing {
     /// The extents that have not been wholly overwritten.
     pub fn extents(&self) -> Vec<Arc<OpenExtent>> {
         self.extents.lock().iter().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn has_extents(&self) -> bool {
+        self.extents.lock().iter().any(|extent| extent.strong_count() > 0)
     }
 
     /// Counts some that have been overwritten too.

@@ -15,7 +15,7 @@ use std::sync::atomic::AtomicBool;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use saltpan_proto::{BLOCK_BYTES, Error, Extent, ExtentId, NodeId, Result, Series};
+use saltpan_proto::{BLOCK_BYTES, Error, Extent, ExtentId, NodeId, Result, Series, TxnId};
 
 use self::filling::seal_when_idle;
 use self::stranding::reserve;
@@ -121,6 +121,18 @@ impl OpenExtent {
             Err(error) => (txn.node.new_series_id().extent(0), Stage::Failed(error)),
         };
         Self::new(id, Protection::of(true), txn, stage)
+    }
+
+    /// One that an earlier process placed on other nodes, and that can be topped up.
+    pub fn adopted(txn: &Arc<WriteState>, extent: Extent) -> Arc<Self> {
+        let (id, protection) = (extent.id, Protection::of(extent.layout.spare == 0));
+        let stage = Stage::Placed(Placed::unconfirmed(extent.clone()), Location::new(extent));
+        Self::new(id, protection, txn, stage)
+    }
+
+    /// The transaction that wrote it.
+    pub fn writer(&self) -> TxnId {
+        self.txn.id
     }
 
     /// Waits until it is no longer on its way to its holders, once it is sealed.
