@@ -19,3 +19,7 @@
 | Notice it by a marker, or by `smaps` | Each leaves a gap in which a guard can come and go: see [guards](guards.md). |
 | Lock the spill, so that the call fails | A user may lock 8 MiB. |
 | Refuse `io_uring_setup` and `io_uring_enter` after the first spill | It stops every program that does its I/O so, and misses a ring that the kernel polls. |
+| Refuse `io_uring_setup`, and do not spill in a process that has a ring | This would close it, but for rings without a descriptor. It breaks programs that follow the guide, which has them pin a view for `io_uring`. The filter outlasts `exec`, so it would reach all their descendants too. |
+| Refuse only `IORING_OP_MADVISE`, by `IORING_REGISTER_BPF_FILTER` on the open rings and the spilling thread | Built, and removed. Our Linux 7.3 answered `EINVAL` to every such registration, also from a C program of ten lines, and we did not find out why. Even so it would miss rings that older threads make later, and kernels that have guards but no such filters. |
+
+So we know of no fix that keeps `io_uring` for programs that spill.

@@ -104,3 +104,15 @@ def test_idle_workers_of_a_doomed_writer_stop_no_writer(start_pool, unprivileged
     pool.delete("filler")
     writer.tell()
     assert ends_within(writer, 60) == "saved"
+
+
+@pytest.mark.usefixtures("all_spilled")
+@pytest.mark.open_bug("KN16")
+@pytest.mark.parametrize("flash", ["64MiB", "2GiB"], ids=["in_a_file", "control"])
+def test_a_child_inherits_a_spill_that_the_flash_turned_down(start_pool, flash):
+    code = """
+    big = np.empty((600, 1 << 16), "u8")
+    big[:] = base
+    print(os.waitpid(os.fork() or os._exit(int((big[-1] != base).any())), 0)[1])
+    """
+    assert start_pool(1, "--flash", flash).run(0, _BASE + code) == "0"
