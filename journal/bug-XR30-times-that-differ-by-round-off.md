@@ -10,4 +10,4 @@
 
 **Tests.** `tests/transfer/test_restart_labels.py`.
 
-**Cost.** Such files need `--overlap`, even if their values agree. Two files of one step each show no step length, and are still joined as two.
+**Cost.** Such files need `--overlap`, even if their values agree. Two files of one step each show no step length: their dates are one only within a second, and numbers with no date stay two.

@@ -77,3 +77,10 @@ def test_seconds_that_start_again_in_each_file_leave_the_order_to_the_names(pool
     files = save(tmp_path, run([0, 1], [0, 60], "seconds"), run([2, 3], [0, 60], "seconds"))
     import_files(pool, files[::-1], "run", along="time", **BY_NAME)
     assert pool.open("run/v")[:].tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(("make", "hours"), [(last_bit, [1]), (other_types, [1, 2, 3])])
+def test_files_of_one_step_are_matched_with_their_repeats(pool, tmp_path, make, hours):
+    files = save(tmp_path, *(make(np.array([it]), value) for value in (0, 100) for it in hours))
+    import_files(pool, files, "run", along="time", overlap="last")
+    assert (pool.open("run/v")[:] - 100).tolist() == hours

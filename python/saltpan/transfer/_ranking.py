@@ -17,6 +17,8 @@ from saltpan.transfer._labels import Labels, swapped
 Ranks = NDArray[np.int64]
 MISSING = -1
 _BLOCK_STEPS = 1 << 14
+_ASSUMED_STEP_NS = 16e9
+"""Two times alone show no step. Their round-off is then taken to be a second at most."""
 
 
 def of_labels(files: Sequence[Labels], *, swap_days: bool = False) -> Ranks:
@@ -75,7 +77,8 @@ def _merged(files: Sequence[Labels]) -> Ranks:
         spacings = np.concatenate([abs(np.diff(each)) for each in numbers])
         values = np.unique(np.concatenate(numbers))
         narrowest = min((it.raw.dtype for it in files), key=lambda dtype: dtype.itemsize)
-        is_same = is_round_off(values[:-1], values[1:], narrowest, min(spacings, default=0))
+        spacing = spacings.min() if len(spacings) else _usual(np.diff(values))
+        is_same = is_round_off(values[:-1], values[1:], narrowest, spacing)
     else:
         return ranks
     return np.concatenate([[0], np.cumsum(~is_same), [MISSING]])[ranks]
@@ -100,9 +103,14 @@ def _are_one_time(files: Sequence[Labels], ranks: Ranks) -> NDArray[np.bool_]:
             steps_ns = _gaps(numbers)
             step_ns = steps_ns[steps_ns > 0].min(initial=step_ns)
     gaps_ns = _gaps(times)
-    if step_ns == np.inf:  # Each file has one step. Up to half of the gaps may be round-off.
-        step_ns = float(np.quantile(gaps_ns, 0.75, method="higher"))
+    if step_ns == np.inf:
+        step_ns = _usual(gaps_ns) if len(gaps_ns) > 1 else _ASSUMED_STEP_NS
     return np.asarray((gaps_ns <= errors_ns[:-1] + errors_ns[1:]) & (gaps_ns <= step_ns / 16))
+
+
+def _usual(gaps: NDArray[np.float64]) -> float:
+    """The step of files that have one label each. Up to half of the gaps may be round-off."""
+    return float(np.quantile(gaps, 0.75, method="higher"))
 
 
 def _gaps(numbers: NDArray[np.complex128]) -> NDArray[np.float64]:
