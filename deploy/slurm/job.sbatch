@@ -18,8 +18,20 @@ nodes() {
         echo "$answers" | sort
 }
 
+# Likewise once they all take writes. After a machine is resumed, that takes until its next health check.
+nodes_in_service() {
+    for _ in $(seq 60); do
+        now=$(nodes) || return
+        case $now in
+        *'takes no writes'*) sleep 2 ;;
+        *) echo "$now" && return ;;
+        esac
+    done
+    return 1
+}
+
 status=1
-if before=$(nodes); then
+if before=$(nodes_in_service); then
     # `saltpan exec` preloads the library by which views work in files and MPI, and large arrays spill.
     srun --kill-on-bad-exit saltpan exec -- "$@"
     status=$?
@@ -37,7 +49,7 @@ fi
 # SLURM_RESTART_COUNT may be that of the job that submitted this one.
 restarts=$(scontrol show job "$job" | sed -n 's/.* Restarts=\([0-9]*\) .*/\1/p')
 if [ "$restarts" -lt $most_restarts ]; then
-    echo "a saltpan node of this job is down or was restarted; requeueing the job" >&2
+    echo "a saltpan node of this job is down or drained, or was restarted; requeueing the job" >&2
     scontrol requeue "$job"
 fi
 exit $status

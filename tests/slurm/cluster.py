@@ -34,6 +34,7 @@ SlurmdPidFile={dir}/%n.pid
 SlurmdLogFile={dir}/%n.log
 HealthCheckProgram={dir}/health-check
 HealthCheckInterval=2
+Prolog={dir}/health-check
 PartitionName=all Nodes=ALL Default=YES State=UP
 """
 # What a machine of its own would give for nothing: `saltpan` reaches the node beside it.
@@ -43,6 +44,7 @@ exec {command} "$@"
 """
 HEALTH_CHECK = """#!/bin/sh
 export PATH={dir}/bin SLURM_CONF={dir}/slurm.conf SALTPAN_DRAINS={dir}/drains
+[ ! -e "{dir}/skip-${{SLURM_SCRIPT_CONTEXT:-check}}" ] || exit 0
 exec {hook} >>{dir}/health-check.log 2>&1
 """
 

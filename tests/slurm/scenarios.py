@@ -1,6 +1,7 @@
 """What an operator and a scientist do. Only tests/operations/test_slurm.py collects these."""
 
 import sys
+import time
 
 import numpy as np
 import pytest
@@ -101,3 +102,38 @@ def test_a_resume_that_replaces_the_comment_ends_the_drain_too(stand_ins, slurm)
     wait_until(lambda: stand_ins.counters("state")[3] == "up", "the hook to resume it")
     assert slurm.show("node", "m3", "Comment") == "new fan"
     wait_until(lambda: not any((slurm.dir / "drains").iterdir()), "the hook to forget the drain")
+
+
+@pytest.mark.parametrize("has_prolog", [True, False], ids=["prolog", "no prolog"])
+def test_a_job_that_starts_as_its_machine_is_resumed_can_write(stand_ins, slurm, has_prolog):
+    slurm.run("scontrol", "update", "NodeName=m1", "State=DRAIN", "Reason=bad fan")
+    wait_until(lambda: "switched off" in slurm.show("node", "m1", "Comment"), "the drain to end")
+    skips = [slurm.dir / f"skip-{it}" for it in ("check", "prolog_slurmd")[: 2 - has_prolog]]
+    for each in skips:
+        each.touch()
+    slurm.run("scontrol", "update", "NodeName=m1", "State=RESUME")
+    array = stand_ins.connect().create(f"resumed-{has_prolog}", 1)
+    write = f"import saltpan; saltpan.connect().open('{array.name}')[:] = 1"
+    options = ["--parsable", "--nodes=1", "--nodelist=m1", "--output=%j.out"]
+    script = cluster.DEPLOY / "job.sbatch"
+    job = slurm.run("sbatch", *options, script, sys.executable, "-c", write).strip()
+
+    def has_ended() -> bool:
+        return slurm.show("job", job, "JobState") in ("COMPLETED", "FAILED")
+
+    if has_prolog:
+        wait_until(has_ended, "the job to end")
+    else:
+        wait_until(lambda: slurm.show("job", job, "JobState") != "PENDING", "the job to start")
+        time.sleep(3)
+    for each in skips:
+        each.unlink()
+    wait_until(has_ended, "the job to end")
+    assert [slurm.show("job", job, it) for it in ("JobState", "Restarts")] == ["COMPLETED", "0"]
+
+
+def test_no_job_starts_beside_a_node_that_was_drained_by_hand(stand_ins, slurm):
+    stand_ins.command("drain", 3)
+    wait_until(lambda: "no writes" in slurm.show("node", "m3", "Reason"), "the machine's drain")
+    stand_ins.command("drain", "--cancel", 3)
+    wait_until(lambda: slurm.show("node", "m3", "State") == "IDLE", "the machine to resume")

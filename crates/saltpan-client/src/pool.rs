@@ -182,6 +182,11 @@ impl Pool {
         unpack!(self.call(Call::CheckDiallable)?, Reply::Done => ())
     }
 
+    /// Fails with `Unavailable` unless a program could both read and write through this node.
+    pub fn check_in_service(&self) -> Result<()> {
+        unpack!(self.call(Call::CheckService)?, Reply::InService { .. } => ())
+    }
+
     /// Starts draining a node. [`Self::status`] shows the progress.
     pub fn drain(&self, node: NodeId, mode: DrainMode) -> Result<()> {
         unpack!(self.call_now(Call::Drain { node, mode })?, Reply::Done => ())

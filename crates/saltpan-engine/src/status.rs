@@ -100,6 +100,8 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
     counters
         .extend(rivals.into_iter().map(|id| (saltpan_proto::status::other_history_counter(id), 1)));
     let membership = node.roster.membership();
+    let exposed = node.open_writes.under_protected(&membership);
+    counters.insert("open_writes_under_protected".into(), exposed as u64);
     let up = membership.members.values().filter(|member| member.state == NodeState::Up);
     counters.insert("nodes_known_up".into(), up.count() as u64);
     NodeReport {

@@ -18,10 +18,14 @@ use crate::handshake;
 use crate::packets::PacketCounter;
 use crate::sealed::Reader;
 use crate::shared::{
-    CALLS_PER_CALLER, MAX_CALLS, MAX_QUEUED_FRAMES, MAX_QUEUED_NOTICE_BYTES, Shared,
+    CALLS_OF_USERS, CALLS_PER_CALLER, MAX_QUEUED_FRAMES, MAX_QUEUED_NOTICE_BYTES, RESERVED_CALLS,
+    RESERVED_PER_CALLER, Shared,
 };
 
 type Responder = oneshot::Sender<Result<Message, Unreachable>>;
+
+/// A part of what all callers share, and of the caller's part of the reserve if it came from there.
+type Turn = (Permit, Option<Permit>);
 
 pub struct Link {
     queue: mpsc::Sender<Frame>,
@@ -29,6 +33,8 @@ pub struct Link {
     by_caller: Shares<Caller>,
     /// Keyed by whether the caller is a user.
     by_kind: Shares<bool>,
+    reserve: Shares<()>,
+    reserve_by_caller: Shares<Caller>,
     calls: Mutex<Calls>,
     /// Each call holds a clone. Every call looks at this and `is_closed` on all the peer's links, so they take no lock.
     load: Arc<()>,
@@ -50,7 +56,7 @@ struct Call {
     answer: Responder,
     into: Option<Arc<dyn Destination>>,
     /// Kept until it is answered, also if its caller has gone.
-    _permits: [Permit; 2],
+    _permits: (Permit, Turn),
     _load: Arc<()>,
 }
 
@@ -81,7 +87,9 @@ impl Link {
             queue,
             notice_bytes: Arc::default(),
             by_caller: Shares::new(CALLS_PER_CALLER as u64),
-            by_kind: Shares::new((MAX_CALLS - CALLS_PER_CALLER) as u64),
+            by_kind: Shares::new(CALLS_OF_USERS as u64),
+            reserve: Shares::new(RESERVED_CALLS as u64),
+            reserve_by_caller: Shares::new(RESERVED_PER_CALLER as u64),
             load: Arc::default(),
             is_closed: AtomicBool::new(false),
             calls: Mutex::default(),
@@ -107,10 +115,10 @@ impl Link {
         into: Option<Arc<dyn Destination>>,
     ) -> Result<Message, Unreachable> {
         let (caller, load) = (Caller::of_this_task(), self.load.clone());
-        let permits = [
+        let permits = (
             self.by_caller.take(caller, 1).await.ok_or(Unreachable::NotSent)?,
-            self.by_kind.take(caller != Caller::Pool, 1).await.ok_or(Unreachable::NotSent)?,
-        ];
+            self.turn_for(caller).await.ok_or(Unreachable::NotSent)?,
+        );
         let place = self.queue.reserve().await.map_err(|_| Unreachable::NotSent)?;
         let (answer, answered) = oneshot::channel();
         {
@@ -124,6 +132,19 @@ impl Link {
             place.send(Frame { kind: Kind::Request(service), id, message });
         }
         answered.await.unwrap_or(Err(Unreachable::Lost))
+    }
+
+    async fn turn_for(&self, caller: Caller) -> Option<Turn> {
+        let reserved = async {
+            let own = self.reserve_by_caller.take(caller, 1).await?;
+            Some((self.reserve.take((), 1).await?, Some(own)))
+        };
+        let is_user = caller != Caller::Pool;
+        tokio::select! {
+            biased;
+            usual = self.by_kind.take(is_user, 1) => Some((usual?, None)),
+            reserved = reserved => reserved,
+        }
     }
 
     /// Sends a frame that has no reply, unless the queue is full.
@@ -148,6 +169,8 @@ impl Link {
         self.closed.cancel();
         self.by_caller.close();
         self.by_kind.close();
+        self.reserve.close();
+        self.reserve_by_caller.close();
         let why = if calls.connected { Unreachable::Lost } else { Unreachable::NotSent };
         for (_, Call { answer, .. }) in calls.waiting.drain() {
             let _ = answer.send(Err(why));

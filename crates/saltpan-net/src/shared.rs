@@ -17,8 +17,13 @@ use crate::sealed::Writer;
 /// The calls that one caller may have under way on one connection. So a user whose calls are slow to
 /// be answered holds up neither another user nor the node's heartbeats.
 pub const CALLS_PER_CALLER: usize = 1024;
-/// The most calls that one connection has under way. Users leave the pool its share.
-pub const MAX_CALLS: usize = 8 * CALLS_PER_CALLER;
+/// Likewise for all users together.
+pub const CALLS_OF_USERS: usize = 7 * CALLS_PER_CALLER;
+/// When those are all taken, each user may still have so many of the [`RESERVED_CALLS`].
+pub const RESERVED_PER_CALLER: usize = 8;
+pub const RESERVED_CALLS: usize = 128 * RESERVED_PER_CALLER;
+/// The most calls that one connection has under way, with the pool's own.
+pub const MAX_CALLS: usize = CALLS_OF_USERS + RESERVED_CALLS + CALLS_PER_CALLER;
 /// The most frames that wait for one connection. Beyond it, notices and pings are dropped.
 pub const MAX_QUEUED_FRAMES: usize = 2 * CALLS_PER_CALLER;
 /// Notices are also dropped while this many bytes of them wait for one connection.

@@ -362,3 +362,22 @@ async fn a_refused_connection_does_not_show_that_a_node_has_exited() {
     assert_eq!(refusal.kind(), std::io::ErrorKind::ConnectionRefused);
     assert!(!asker.network.has_exited("0.0.0.0:0").await);
 }
+
+#[tokio::test]
+async fn the_slow_calls_of_many_users_hold_up_no_other() {
+    let (caller, callee) = Node::pair();
+    let call = |delay_ms| caller.call(&callee.address, Lane::Control, delay_ms);
+    let slow = join_all((0..12 * 1024).map(|nth| on_behalf_of(nth % 12 + 1, call(3_600_000))));
+    let others = async {
+        while callee.echo.0.lock().len() < 7 * 1024 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        (on_behalf_of(99, call(0)).await, call(0).await)
+    };
+    tokio::select! {
+        biased;
+        _ = slow => panic!("a slow call ended"),
+        answers = others => assert_eq!(answers, (Ok(()), Ok(()))),
+        () = sleep(Duration::from_secs(60)) => panic!("the others waited for the slow calls"),
+    }
+}

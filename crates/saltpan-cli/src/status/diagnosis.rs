@@ -239,6 +239,10 @@ impl Report {
             "not answering: frozen, cut off or overloaded",
         );
         complain(
+            &|node| node.counter("open_writes_under_protected") > 0,
+            "still replacing lost shards of writes that are not committed: stop no other node until that is done",
+        );
+        complain(
             &|node| node.counter("flash_slow") > 0,
             "with a slow disk, which reads and writes go round: if it lasts, `saltpan drain` and replace it",
         );

@@ -50,7 +50,11 @@ pub fn ping(target: &Target) -> Result<()> {
         Err(error) => return Err(error.into()),
     }
     let pid = saltpan_node::presence(pool.socket()).pid.unwrap_or(0);
-    println!("node {} answers, as process {pid}", pool.node());
+    let but = match pool.check_in_service() {
+        Err(Error::Unavailable(_)) => ", but takes no writes",
+        checked => checked.map(|()| "")?,
+    };
+    println!("node {} answers, as process {pid}{but}", pool.node());
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    Coding, DrainMode, FlashNeed, Heartbeat, Maintenance, Pin, PinReport, ProgramNeeds,
+    Coding, DrainMode, FlashNeed, Heartbeat, Maintenance, NodeState, Pin, PinReport, ProgramNeeds,
     REBOOT_GRACE, heartbeat_interval,
 };
 use saltpan_proto::planted::Bug;
@@ -86,6 +86,8 @@ struct LastWord {
     membership: Version,
     /// If it had no programs, this is when the lease ended.
     programs_return_by: Duration,
+    /// If not, any drain that has ended since has dealt with those programs.
+    was_drained: bool,
 }
 
 #[derive(Debug, Default)]
@@ -130,7 +132,9 @@ impl Leases {
                         has_programs(report).then(|| kept_for(self.exits.contains_key(&node)));
                     let programs_return_by = now + wait.unwrap_or_default();
                     let membership = report.membership;
-                    self.last_words.insert(node, LastWord { membership, programs_return_by });
+                    let was_drained = member.state == NodeState::Drained;
+                    self.last_words
+                        .insert(node, LastWord { membership, programs_return_by, was_drained });
                 }
             }
             if directory.nodes.is_alive(node, member.incarnation) {
@@ -230,8 +234,10 @@ impl Leases {
         node: NodeId,
         record: &NodeRecord,
     ) -> Option<DrainWait> {
-        let asked_at = record.drain.filter(|_| !directory.nodes.is_kept_out(node))?;
-        let mode = directory.membership().drain_mode(node);
+        let (asked_at, mode) = (record.drain?, directory.membership().drain_mode(node));
+        if directory.nodes.is_kept_out(node) {
+            return self.wait_for_readers(now, node, record).filter(|_| mode == DrainMode::Wait);
+        }
         let (is_needed, may_be_needed, is_busy, holds_kept_writes);
         if let Some(lease) = self.leases.get(&node) {
             // Only a node that knows of its drain has stopped taking transactions.
@@ -270,6 +276,26 @@ impl Leases {
             _ if holds_kept_writes => DrainWait::SilentWriters,
             _ => DrainWait::Vote,
         })
+    }
+
+    /// Reads may begin on a drained node, and are all that a further drain of it waits for.
+    fn wait_for_readers(
+        &self,
+        now: Duration,
+        node: NodeId,
+        record: &NodeRecord,
+    ) -> Option<DrainWait> {
+        let may_be_needed = match (self.leases.get(&node), self.last_words.get(&node)) {
+            (Some(NodeReport { report: Some(report), .. }), _) if report.has_dependants => {
+                return Some(DrainWait::Programs);
+            }
+            (Some(lease), _) => lease.report.as_ref().is_none_or(|it| it.programs.are_awaited),
+            (None, Some(last)) => last.was_drained && now < last.programs_return_by,
+            (None, None) => {
+                !self.exits.contains_key(&node) && record.lapse.is_some_and(|it| it.keeps_versions)
+            }
+        };
+        may_be_needed.then_some(DrainWait::AbsentPrograms)
     }
 
     /// Whether a draining node may have uncommitted shards that are kept for a silent one. It reports those that

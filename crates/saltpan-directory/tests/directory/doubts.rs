@@ -556,3 +556,31 @@ fn check_nothing_leaks(mut pool: Pool) {
     assert_eq!((status.arrays, status.extents, status.map_entries), (0, 0, 0));
     assert_eq!(pool.directory.footprint_bytes(), Pool::new(3).directory.footprint_bytes());
 }
+
+#[test]
+#[should_panic(expected = "the purge took both")] // Known issue RBK5.
+fn an_undone_rename_leaves_two_separate_arrays() {
+    let mut pool = Pool::new(3);
+    ["draft", "result"].into_iter().for_each(|name| _ = pool.create(spec(name, &[8])));
+    let backup = CatalogChange::CreateSnapshot { name: "nightly".into(), prefix: "".into() };
+    pool.catalog(0, backup).expect("the name is free");
+    let certain = pool.start_tail();
+    pool.replace(1, "draft", "result").expect("it owns both");
+    pool.rebuild(certain);
+    pool.settle_all(Outcome::Refused);
+    let purge = CatalogChange::Purge { name: "draft".into(), unchanged_since: None };
+    pool.catalog(1, purge).expect("it owns it");
+    assert!(pool.contents(Some("nightly")).contains_key("result"), "the purge took both");
+}
+
+#[test]
+#[should_panic(expected = "one doubt hides all")] // Known issue KN29.
+fn a_doubt_about_one_name_leaves_the_others_listed() {
+    let mut pool = Pool::new(3);
+    pool.create(spec("certain", &[8]));
+    let certain = pool.start_tail();
+    pool.create(spec("doubtful", &[8]));
+    pool.rebuild(certain);
+    assert!(pool.listing("certain", None).is_ok());
+    assert!(pool.listing("", None).is_ok(), "one doubt hides all");
+}

@@ -11,6 +11,9 @@ use saltpan_proto::directory::Membership;
 pub(crate) trait OpenWrite: Send + Sync {
     /// It needs no node whose drain began by this version, which is at most that of `membership`.
     fn topped_up_for(&self, membership: &Membership) -> Version;
+
+    /// Whether it has yet to replace a holder that went away, or to confirm one that has restarted.
+    fn lacks_holders(&self, membership: &Membership) -> bool;
 }
 
 #[derive(Default)]
@@ -20,6 +23,12 @@ impl OpenWrites {
     /// Must come before its first placement.
     pub fn insert(&self, write: Weak<dyn OpenWrite>) {
         self.0.lock().push(write);
+    }
+
+    /// How many [lack holders](OpenWrite::lacks_holders).
+    pub fn under_protected(&self, membership: &Membership) -> usize {
+        let writes: Vec<_> = self.0.lock().iter().filter_map(Weak::upgrade).collect();
+        writes.iter().filter(|it| it.lacks_holders(membership)).count()
     }
 
     /// The least of all. Also forgets those that have gone.

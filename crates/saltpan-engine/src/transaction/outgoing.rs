@@ -256,6 +256,20 @@ impl OpenWrite for Outgoing {
         let given_up_for = membership.changed.min(*self.given_up_for.lock());
         if is_behind { given_up_for } else { oldest.max(given_up_for) }
     }
+
+    fn lacks_holders(&self, membership: &Membership) -> bool {
+        let has_gone = |(id, since): (NodeId, Incarnation)| {
+            membership
+                .members
+                .get(&id)
+                .is_some_and(|it| !it.state.serves() || it.incarnation > since)
+        };
+        let lacks_any = |extent: &Arc<OpenExtent>| {
+            !extent.is_lost() && extent.placed().is_some_and(|it| it.incarnations().any(has_gone))
+        };
+        let is_given_up = *self.given_up_for.lock() >= membership.changed;
+        !self.has_committed() && !is_given_up && self.extents().iter().any(lacks_any)
+    }
 }
 
 /// Keeps a transaction's extents protected as holders leave: while it is open, so that its end call
@@ -285,7 +299,10 @@ async fn top_up(outgoing: Weak<Outgoing>) {
                 outgoing.keep_readable(&now).await
             };
             // An extent that was in flight at the change is looked at once it has landed.
-            unchecked = changed || repaired.is_err() || outgoing.topped_up_for(&now) < now.changed;
+            unchecked = changed
+                || repaired.is_err()
+                || outgoing.topped_up_for(&now) < now.changed
+                || outgoing.lacks_holders(&now);
         }
     }
 }
