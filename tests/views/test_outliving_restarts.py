@@ -159,6 +159,23 @@ def test_children_forked_during_restarts_have_the_views_of_every_connection(star
     assert program.hear() == "{0}"
 
 
+def test_a_drive_that_takes_no_handover_loses_no_spill(start_pool) -> None:
+    stand_ins = start_pool(5)
+    code = """
+        x = np.arange(40 << 20)
+        input("spilled\\n")
+        print(x.sum() == len(x) * (len(x) - 1) // 2)
+    """
+    program = stand_ins.start(4, code)
+    program.hear()
+    (stand_ins.dir / "node-4/handover").mkdir()  # No file can be made there, as on a full drive.
+    stand_ins.stop(4)
+    stand_ins.up()
+    program.tell()
+    assert program.finish() == "True"
+    assert not list(stand_ins.dir.rglob("*.handover-*"))
+
+
 def test_a_start_that_fails_loses_no_spill(start_pool, tmp_path) -> None:
     stand_ins = start_pool(5)
     code = """
