@@ -92,7 +92,7 @@ struct LastWord {
 
 #[derive(Debug, Default)]
 pub(super) struct Leases {
-    /// For the nodes whose last lease this leader has seen end with their process.
+    /// For the nodes whose process this leader knows to have ended with their last lease, or after it.
     exits: BTreeMap<NodeId, LeftBehind>,
     /// When each lease that this leader has seen end would have run out.
     full_terms: BTreeMap<NodeId, Duration>,
@@ -178,10 +178,27 @@ impl Leases {
         overdue.map(|(&node, _)| node)
     }
 
+    /// The nodes without a lease whose drains wait for programs, although their processes may have ended.
+    pub fn presumed_running(&self, now: Duration, directory: &Directory) -> Vec<NodeId> {
+        let is_unknown = |node: &NodeId| {
+            !self.leases.contains_key(node)
+                && !self.full_terms.contains_key(node)
+                && !self.exits.contains_key(node)
+        };
+        let drains = self.drains(now, directory).into_iter();
+        drains
+            .filter(|it| it.1 == DrainWait::AbsentPrograms)
+            .map(|it| it.0)
+            .filter(is_unknown)
+            .collect()
+    }
+
     /// Counts only while the node is silent: otherwise the failed probe may be of its last incarnation.
     pub fn note_probed(&mut self, now: Duration, node: NodeId, probed: Probed) {
         if let Some(lease) = self.leases.get_mut(&node) {
             lease.probed = (now >= lease.heard + self.overdue_after).then_some(probed);
+        } else if probed == Probed::Exited && self.full_term(node).is_none() {
+            self.exits.insert(node, LeftBehind { versions: true, shards: true });
         }
     }
 
@@ -256,8 +273,6 @@ impl Leases {
                 // Its process had ended, so it was switched off already.
                 _ if is_retired && self.exits.contains_key(&node) => false,
                 Some(last) => now < last.programs_return_by,
-                // It went down under an earlier leader, and the operator has given it up since.
-                None if is_retired && self.full_term(node).is_none() => false,
                 None => record.lapse.is_some_and(|it| it.keeps_versions),
             };
             holds_kept_writes = !is_retired && self.may_hold_kept_writes(node, None, directory);

@@ -218,6 +218,11 @@ impl Scheduler {
         self.leases.silent(self.clock_at(now)).collect()
     }
 
+    /// The nodes whose drains could end if their processes were known to have: worth trying too.
+    pub fn presumed_running(&self, directory: &Directory) -> Vec<NodeId> {
+        self.leases.presumed_running(self.clock, directory)
+    }
+
     /// What to log now. Call it every 50 ms. A proposal that is lost is made again.
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
         let clock = self.advance(now, directory);

@@ -249,9 +249,23 @@ fn the_retirement_of_a_leader_that_fell_silent_waits_for_its_programs() {
 }
 
 #[test]
-#[should_panic(expected = "it was retired under its reader")] // Known issue OPS13.
 fn so_does_that_of_a_node_whose_lease_an_earlier_leader_ended() {
     check_retirement_waits_under_a_new_leader(5000);
+}
+
+#[test]
+fn a_new_leader_retires_a_node_at_once_if_it_finds_that_its_process_has_ended() {
+    let mut leader = Leader::new(Pool::new(5));
+    leader.silent.insert(4);
+    leader.run_ms(5000);
+    let mut leader = Leader::new(leader.pool);
+    leader.silent.insert(4);
+    leader.pool.drain(4).unwrap();
+    leader.run_ms(500);
+    assert_eq!(leader.scheduler.presumed_running(&leader.pool.directory), [NodeId(4)]);
+    leader.scheduler.handle_unreachable(leader.now, NodeId(4));
+    leader.run_ms(500);
+    assert_eq!(leader.pool.state(4), NodeState::Drained);
 }
 
 #[test]

@@ -276,7 +276,8 @@ impl Leadership {
         self.pipeline.prune(cx.now());
         let Some(scheduler) = &mut self.scheduler else { return };
         let maintenance = scheduler.poll(cx.now(), &state.directory);
-        for node in scheduler.silent_nodes(cx.now()) {
+        let silent = scheduler.silent_nodes(cx.now());
+        for node in silent.into_iter().chain(scheduler.presumed_running(&state.directory)) {
             if let Some(member) = state.member(node) {
                 self.prober.probe(cx, node, &member.address);
             }
