@@ -120,8 +120,13 @@ impl Control {
             }
             _ => None,
         };
+        let published = match command {
+            Command::Publish { txn } | Command::PublishRevised { txn, .. } => Some(txn),
+            _ => None,
+        };
         let (allowance, kind) = (first_allowance(&command), Kind::of(&command));
-        let submission = Submission { reporter, ..Submission::new(caller, command, allowance) };
+        let submission =
+            Submission { reporter, published, ..Submission::new(caller, command, allowance) };
         let record_bytes = submission.record.len();
         if record_bytes > MAX_COMMAND_BYTES {
             let size_mib = record_bytes >> 20;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
-use saltpan_proto::{NodeId, Result, Version, codec};
+use saltpan_proto::{NodeId, Result, TxnId, Version, codec};
 use saltpan_runtime::Caller;
 use serde::{Deserialize, Serialize};
 
@@ -140,12 +140,14 @@ pub(crate) struct Submission {
     pub allowance: u64,
     /// For a report about a node's disk: that node, and the instance of the process that sends it.
     pub reporter: Option<(NodeId, u64)>,
+    /// For the end of a batch: that batch.
+    pub published: Option<TxnId>,
 }
 
 impl Submission {
     pub fn new(caller: Caller, command: Command, allowance: u64) -> Self {
         let record = codec::encode(&Record::Command(command, allowance));
-        Self { caller, record, allowance, reporter: None }
+        Self { caller, record, allowance, reporter: None, published: None }
     }
 }
 

@@ -92,7 +92,7 @@ impl Batch {
         if kept.rows != seen.rows {
             kept.rows = SEVERAL_LENGTHS;
         }
-        kept.is_from_end |= seen.is_from_end;
+        kept.is_exceeded |= seen.is_exceeded;
     }
 }
 

@@ -8,7 +8,7 @@ use saltpan_proto::{ArrayId, Error, Reason, Result, Selection, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::{Array, MapAt};
-use crate::batches::SEVERAL_LENGTHS;
+use crate::batches::{Phase, SEVERAL_LENGTHS};
 use crate::budget::StepBudget;
 use crate::tree::Tree;
 
@@ -73,22 +73,30 @@ impl Directory {
     }
 
     /// A part comes after those that are staged, but its indexes count only the rows that are committed.
-    pub(crate) fn check_lengths_in_batch(
+    pub(crate) fn check_lengths_in_batch<'a>(
         &self,
         batch: TxnId,
-        lengths: &[SeenLength],
+        lengths: impl IntoIterator<Item = &'a SeenLength>,
     ) -> Result<()> {
         let has_staged_rows = |seen: &&SeenLength| {
             let staged = self.arrays.get(ArrayId::staging(batch, seen.array, true));
             staged.is_some_and(|it| it.spec.rows() > 0)
         };
-        match lengths.iter().find(has_staged_rows).filter(|_| self.follows(Rules::Format9)) {
+        match lengths.into_iter().find(has_staged_rows).filter(|_| self.follows(Rules::Format9)) {
             Some(seen) => Err(Error::BadValue(format!(
                 "this batch has appended to array {:?}, and a part's range cannot reach those rows; give it a start and a stop within the array, or use it in a later batch",
                 self.arrays.name(seen.array)
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Fails if a part has named rows that a later part then appended, so that its stores there went nowhere.
+    /// The leader asks this before it logs a batch's end.
+    pub fn check_may_publish(&self, id: TxnId) -> Result<()> {
+        let open = self.batches.get(id).filter(|it| it.phase == Phase::Open);
+        let lengths = open.into_iter().flat_map(|it| it.lengths.values());
+        self.check_lengths_in_batch(id, lengths.filter(|it| it.is_exceeded))
     }
 
     /// Whether some of a hidden array is lost. Its bytes must then not become visible. Fails if that

@@ -26,7 +26,12 @@ proptest! {
         if let Some((before, after)) = positions(rows).zip(positions(rows + more)) {
             match SeenLength::of(ArrayId(1), &[rows], &Index(vec![axis])) {
                 None => prop_assert_eq!(before, after),
-                Some(seen) => prop_assert!(seen.is_from_end || after.starts_with(&before)),
+                Some(seen) => {
+                    let is_fixed = matches!(axis, Axis::Slice { start: None | Some(0..), stop: Some(0..), .. });
+                    let is_from_end = matches!(axis, Axis::At(..0) | Axis::Slice { start: Some(..0), .. });
+                    prop_assert!(is_from_end || after.starts_with(&before));
+                    prop_assert!(seen.is_exceeded || !is_fixed);
+                }
             }
         }
     }
@@ -38,7 +43,7 @@ fn an_update_beside_an_append_is_refused() {
     let array = pool.create(spec("a", &[10]));
     let txn = pool.lock(1, &[update(array, 0..10)]);
     let extent = pool.extent(txn, 10, 1, &[0, 1, 2]);
-    let lengths = vec![SeenLength { array, rows: 10, is_from_end: false }];
+    let lengths = vec![SeenLength { array, rows: 10, is_exceeded: false }];
     let command = Command::Commit(Commit { lengths, ..pool.record(txn, array, 0, &extent) });
     let append = pool.append_record(array, 5);
     pool.must(Command::Commit(append));
@@ -54,7 +59,7 @@ fn a_batch_is_refused_if_any_part_saw_another_length() {
         for (rows, next) in [(lengths[0], lengths[1]), (lengths[1], lengths[2])] {
             let txn = pool.lock_part(batch, 1, &[update(array, rows - 4..rows - 2)]);
             let extent = pool.extent(txn, 2, 1, &[0, 1, 2]);
-            let lengths = vec![SeenLength { array, rows, is_from_end: true }];
+            let lengths = vec![SeenLength { array, rows, is_exceeded: false }];
             let commit = Commit { lengths, ..pool.record(txn, array, rows - 4, &extent) };
             let staged = pool.log(stage_command(batch, commit));
             assert!(matches!(staged, Ok(Applied::Committed(_))), "{staged:?}");
@@ -81,7 +86,7 @@ fn a_length_on_which_a_batch_depends_holds_until_the_batch_has_its_version() {
     pool.stage(batch, field, 0, 1, PIECES);
     let txn = pool.lock_part(batch, 1, &[update(log, 9..10), update(field, PIECES..PIECES + 1)]);
     let extent = pool.extent(txn, 1, 1, &[0, 1, 2]);
-    let lengths = vec![SeenLength { array: log, rows: 10, is_from_end: true }];
+    let lengths = vec![SeenLength { array: log, rows: 10, is_exceeded: false }];
     pool.must(stage_command(batch, Commit { lengths, ..pool.record(txn, field, PIECES, &extent) }));
     let append = Command::Commit(pool.append_record(log, 1));
 

@@ -57,7 +57,7 @@ fn edits_alone_depend_on_a_length_as_writes_do() {
         let (array, batch) = (pool.create(spec("a", &[8])), pool.open_batch(0));
         let ranges = [update(array, 0..8)];
         let txn = if in_batch { pool.lock_part(batch, 1, &ranges) } else { pool.lock(1, &ranges) };
-        let lengths = vec![SeenLength { array, rows: 8, is_from_end: false }];
+        let lengths = vec![SeenLength { array, rows: 8, is_exceeded: false }];
         let (writes, series, incarnations) = Default::default();
         let commit = Commit { txn, user: user(1), writes, series, incarnations, lengths };
         let edit =

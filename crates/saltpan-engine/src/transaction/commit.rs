@@ -585,6 +585,8 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
 /// has no rows at this length may have been stored to in vain.
 fn seen_lengths(txn: &Transaction, writes: &[ArrayWrite]) -> Vec<SeenLength> {
     let ranges = txn.ranges.iter().filter(|range| range.intent.writes());
+    let appends = writes.iter().filter(|it| it.appended_rows.is_some());
+    let appended = BTreeSet::from_iter(appends.map(|it| it.array));
     let seen = ranges.zip(writes).filter_map(|(range, write)| {
         let index = match &range.intent {
             Intent::Update(index) => index,
@@ -593,7 +595,10 @@ fn seen_lengths(txn: &Transaction, writes: &[ArrayWrite]) -> Vec<SeenLength> {
             }
             _ => return None,
         };
-        SeenLength::of(write.array, &range.opened.array.spec.shape, index)
+        let seen = SeenLength::of(write.array, &range.opened.array.spec.shape, index)?;
+        // It has a range of its own for the rows beyond the end.
+        let is_exceeded = seen.is_exceeded && !appended.contains(&write.array);
+        Some(SeenLength { is_exceeded, ..seen })
     });
     seen.collect()
 }

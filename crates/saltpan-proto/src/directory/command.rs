@@ -236,22 +236,26 @@ pub struct Commit {
 pub struct SeenLength {
     pub array: ArrayId,
     pub rows: u64,
-    /// The index counts from the end, so that in a longer array it would start at another row.
-    pub is_from_end: bool,
+    /// The index names rows beyond that length. No logged command is decided by this.
+    #[serde(alias = "is_from_end")]
+    pub is_exceeded: bool,
 }
 
 impl SeenLength {
     /// `None` if `index` would mean the same however many rows were appended.
     pub fn of(array: ArrayId, shape: &[u64], index: &Index) -> Option<Self> {
         let rows = *shape.first()?;
-        let (is_from_end, is_open) = match index.0.first().copied().unwrap_or(Axis::ALL) {
+        let is_beyond = |row: i64| u64::try_from(row).is_ok_and(|row| row > rows);
+        let (is_relative, is_exceeded) = match index.0.first().copied().unwrap_or(Axis::ALL) {
             Axis::At(at) => (at < 0, false),
-            Axis::Slice { start, stop, .. } => (
-                start.is_some_and(|start| start < 0),
-                stop.is_none_or(|stop| !u64::try_from(stop).is_ok_and(|stop| stop <= rows)),
-            ),
+            Axis::Slice { start, stop: Some(stop), .. } => {
+                (start.is_some_and(|start| start < 0) || stop < 0, is_beyond(stop))
+            }
+            Axis::Slice { start, stop: None, .. } => {
+                (true, start.is_some_and(|start| is_beyond(start.saturating_add(1))))
+            }
         };
-        (is_from_end || is_open).then_some(Self { array, rows, is_from_end })
+        (is_relative || is_exceeded).then_some(Self { array, rows, is_exceeded })
     }
 }
 

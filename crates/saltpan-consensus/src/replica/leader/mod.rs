@@ -82,6 +82,14 @@ impl Leadership {
             let why = format!("this process has not joined the pool as node {node}");
             return drop(responder.send(Reply::Applied(Err(Error::Unavailable(why)))));
         }
+        if let Some(batch) = submission.published {
+            // Until then it may not have applied all of the batch's parts.
+            if self.scheduler.is_none() {
+                return decline(responder);
+            } else if let Err(refusal) = state.directory.check_may_publish(batch) {
+                return drop(responder.send(Reply::Applied(Err(refusal))));
+            }
+        }
         self.pipeline.submit(submission, responder);
     }
 
