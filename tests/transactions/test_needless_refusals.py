@@ -98,7 +98,6 @@ def test_tiles_over_strips_commit_or_get_no_space(start_pool, axis: int) -> None
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("KN12", raises=pytest.fail.Exception, cases=["rotated"])
 @pytest.mark.parametrize("case", ["restarted", "rotated", "control"])
 def test_an_opener_that_waits_for_its_own_batch_gets_deadlock(
     start_pool, usual_restart_wait: None, case: str

@@ -426,7 +426,7 @@ impl Engine {
                 Some(Issued::To(_) | Issued::Ended) => return Ok(()),
                 Some(Issued::InAnotherLife) | None => {}
             }
-            if let Answer::BatchUser(Some(uid)) = self.0.ask(Query::BatchUser { txn }).await?
+            if let Answer::BatchUser(Some((uid, _))) = self.0.ask(Query::BatchUser { txn }).await?
                 && uid == user.uid
             {
                 return Ok(());

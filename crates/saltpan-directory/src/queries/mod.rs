@@ -40,7 +40,7 @@ impl Directory {
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
             Query::BatchUser { txn } => {
-                Answer::BatchUser(self.batches.get(*txn).map(|it| it.user.uid))
+                Answer::BatchUser(self.batches.get(*txn).map(|it| (it.user.uid, it.owner)))
             }
             Query::Map { array, version, bytes, tiles_from } => {
                 Answer::Map(self.map(*array, *version, bytes, *tiles_from)?)

@@ -34,6 +34,8 @@ pub(crate) struct Lease {
     pub writers: parking_lot::Mutex<BTreeSet<TxnId>>,
     /// The batches of earlier processes that this one has taken over.
     pub adopted_batches: parking_lot::Mutex<BTreeSet<TxnId>>,
+    /// The openers of those, each with the name under which the directory has its batch's locks.
+    pub former_names: parking_lot::Mutex<BTreeMap<LockOwner, LockOwner>>,
     /// An earlier process left no handover, and its programs have not had time to return.
     pub awaits_programs: AtomicBool,
     /// A program has come back for something that an earlier process had.
@@ -59,6 +61,11 @@ pub(crate) struct Lease {
 impl Lease {
     pub fn incarnation(&self) -> Option<Incarnation> {
         *self.incarnation.borrow()
+    }
+
+    /// The name under which a thread asks for locks. A cycle is found only if it has but one.
+    pub fn name_of(&self, owner: LockOwner) -> LockOwner {
+        self.former_names.lock().get(&owner).copied().unwrap_or(owner)
     }
 
     pub fn set_incarnation(&self, incarnation: Option<Incarnation>) {

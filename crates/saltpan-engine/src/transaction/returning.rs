@@ -97,7 +97,11 @@ pub(crate) async fn adopt_batch(
     }
     let open = node.submit(Command::OpenBatch { txn, user: user.clone(), owner }).await?;
     let version = unpack!(open, Applied::Granted(version) => version)?;
+    let opener = unpack!(node.ask(Query::BatchUser { txn }).await?, Answer::BatchUser(it) => it)?;
     let job = Job::adopt(node, txn, incarnation, (user.uid, owner))?;
+    if let Some((_, former)) = opener.filter(|it| it.1 != owner) {
+        node.lease.former_names.lock().entry(owner).or_insert(former);
+    }
     node.count("batches_adopted", 1);
     Ok(batch_of_job(node, job, version, user, owner))
 }

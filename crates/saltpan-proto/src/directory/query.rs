@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::LockOwner;
 use super::{Coding, Membership};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
@@ -29,7 +30,7 @@ pub enum Query {
     Granted { txn: TxnId },
     /// What became of a transaction. *Pending* while it is undecided: asking changes nothing.
     Outcome { txn: TxnId },
-    /// The user who opened a batch, if there is such a batch.
+    /// The user who opened a batch, and the thread that holds its locks, if there is such a batch.
     BatchUser { txn: TxnId },
     /// The map of `bytes` at `version`, or as much of it as fits in a page. `Unavailable` if that
     /// version has been collected. To get the rest of a page's tiles, ask again for what it covers,
@@ -92,7 +93,7 @@ pub enum Answer {
     Begin(Vec<Result<Begun>>),
     Granted(Version),
     Outcome(Outcome),
-    BatchUser(Option<u32>),
+    BatchUser(Option<(u32, LockOwner)>),
     Map(MapPage),
     /// `None` for one that is not committed yet, or has been collected.
     Series(Vec<Option<Arc<Series>>>),
