@@ -199,14 +199,9 @@ impl Directory {
                     self.arrays.name(id)
                 )))
             }
-            Some(array)
-                if self.uncertain_versions.iter().any(|it| it.contains(&version))
-                    && !array.snapshots.contains_key(&version) =>
-            {
-                Err(Error::Unavailable(format!(
-                    "the directory has been rebuilt, and may lack commits of version {version}; begin again"
-                )))
-            }
+            Some(array) if self.is_uncertain(array, version) => Err(Error::Unavailable(format!(
+                "the directory has been rebuilt, and may lack commits of version {version}; begin again"
+            ))),
             _ => self.at(id, version),
         }
     }

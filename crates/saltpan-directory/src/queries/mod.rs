@@ -137,6 +137,14 @@ impl Directory {
         self.arrays.check_not_in_doubt(id, None)?;
         let array = self.arrays.existing(id)?;
         self.arrays.check_may_read(array, user)?;
+        if self.is_uncertain(array, since) {
+            let name = self.arrays.name(id);
+            let message = format!(
+                "the directory has been rebuilt, and may lack commits of version {since}; read this \
+                 range of array {name:?}, and wait from that read's version"
+            );
+            return Err(Reason::Forgotten.error_of(&name, message));
+        }
         let selection = match index.resolve(&array.spec.shape, array.spec.item_bytes) {
             Err(_) if array.last_truncation > since => return Ok(Answer::Changed(self.version)),
             resolved => resolved?.0,
@@ -149,6 +157,12 @@ impl Directory {
         let has_changed = array.last_append > since
             || (array.last_write > since && self.is_written_since(array, &selection, since)?);
         Ok(if has_changed { Answer::Changed(self.version) } else { Answer::Pending })
+    }
+
+    /// Whether readers of this version may have seen other bytes of an array before a rebuild.
+    fn is_uncertain(&self, array: &Array, version: Version) -> bool {
+        self.uncertain_versions.iter().any(|it| it.contains(&version))
+            && !array.snapshots.contains_key(&version)
     }
 
     /// Whether a commit that a reader of `since` did not see has written a selected byte.

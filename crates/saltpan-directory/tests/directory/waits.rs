@@ -63,3 +63,19 @@ fn a_tile_of_holes_is_remembered_through_any_number_of_other_writes() {
         [true, false].map(Some)
     );
 }
+
+#[test]
+fn a_wait_from_a_commit_that_a_rebuild_lacks_is_not_told_that_nothing_has_changed() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[100]));
+    pool.write(array, 0..100);
+    let (kept, certain) = (pool.version(), pool.directory.clone());
+    pool.write(array, 0..100);
+    let lost = pool.version();
+    pool.rebuild(certain);
+    let ask = |since| {
+        let query = Query::Changed { user: user(0), array, index: Index::default(), since };
+        pool.directory.query(&query).map_err(|error| error.reason())
+    };
+    assert_eq!([kept, lost].map(ask), [Ok(Answer::Pending), Err(Some(Reason::Forgotten))]);
+}
