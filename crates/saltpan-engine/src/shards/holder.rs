@@ -30,7 +30,10 @@ pub(crate) struct PeerHandler(pub Arc<Node>);
 impl Handler for PeerHandler {
     fn handle(self: Arc<Self>, message: Message) -> BoxFuture<'static, Message> {
         Box::pin(async move {
-            let Ok(request) = message.decode() else { return Message::default() };
+            let request = match message.decode::<(NodeId, Request)>() {
+                Ok((to, request)) if to == self.0.config.node => request,
+                _ => return Message::default(),
+            };
             let answer = answer(&self.0, request, message.body).await;
             answer.unwrap_or_else(|failure| Message::new(&Reply::Failed(failure)))
         })
@@ -71,7 +74,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         Request::DialBack { caller, address } => {
             Reply::Dialled(Box::pin(dial_back::witness(node, caller, &address)).await)
         }
-        Request::Report => Reply::Report(node.config.node, status::own_report(node)),
+        Request::Report => Reply::Report(status::own_report(node)),
         Request::Jobs(query) => {
             Reply::Jobs(node.programs.get().map_or(Vec::new(), |programs| programs.jobs(&query)))
         }

@@ -43,6 +43,7 @@ pub(super) enum ReadReply {
     Referred(NodeId),
 }
 
+/// Each is sent after the id of the node that is meant, since another may have taken over its address.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// Asks for credit to send a shard. Answered by `Credit`, `Busy`, `InParts` or `Failed`.
@@ -74,6 +75,12 @@ pub(super) enum Request {
     Forward(Forward),
 }
 
+impl Request {
+    fn to(&self, peer: NodeId, body: Bytes) -> Message {
+        Message::with_body(&(peer, self), body)
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Reply {
     Credit(u64),
@@ -90,8 +97,7 @@ pub(super) enum Reply {
     Parts(Vec<Result<(), Failure>>),
     /// Enough readers have been served that block here. Get it from this one.
     Referred(NodeId),
-    /// With the node that says it, which may have taken over the address of the one that was meant.
-    Report(NodeId, NodeReport),
+    Report(NodeReport),
     Jobs(Vec<JobRecord>),
     Failed(Failure),
     Issued(Issued),
@@ -176,10 +182,10 @@ pub(super) async fn put(
             None => return Box::pin(put_in_parts(node, holder, key, shard)).await,
         }
     };
-    let put = Message::with_body(&Request::Put { key, synced, credit, payer }, shard);
+    let put = Request::Put { key, synced, credit, payer }.to(holder, shard);
     node.count("shards_sent", 1);
     let started = node.host.now();
-    let (reply, _) = call(node, holder, lane, put).await?;
+    let (reply, _) = call_into(node, holder, lane, put, None).await?;
     let took = node.host.now() - started;
     node.count("shard_put_us", took.as_micros() as u64);
     if let Reply::Stored { flash_time, .. } = reply
@@ -219,8 +225,8 @@ pub(super) async fn put_part(
     let credit = wait_for_credit(node, holder, &Request::OfferPart).await?;
     let credit = credit.ok_or(Failure::Unresponsive)?;
     node.count("shards_sent", u64::from(offset == 0));
-    let put = Message::with_body(&Request::PutPart { key, len, offset, credit }, part);
-    match call(node, holder, Lane::Write, put).await?.0 {
+    let put = Request::PutPart { key, len, offset, credit }.to(holder, part);
+    match call_into(node, holder, Lane::Write, put, None).await?.0 {
         reply if is_last => acknowledgement(node, holder, len, reply).map(Some),
         Reply::PartWritten => Ok(None),
         _ => Err(Failure::Unresponsive),
@@ -234,7 +240,7 @@ async fn wait_for_credit(
     offer: &Request,
 ) -> Result<Option<u64>, Failure> {
     loop {
-        match call(node, holder, Lane::Urgent, Message::new(offer)).await?.0 {
+        match call(node, holder, Lane::Urgent, offer).await?.0 {
             Reply::Credit(credit) => return Ok(Some(credit)),
             Reply::InParts => return Ok(None),
             Reply::Busy => {}
@@ -273,8 +279,7 @@ pub(super) async fn confirm(
     holder: NodeId,
     key: ShardKey,
 ) -> Result<Incarnation, Failure> {
-    let (reply, _) =
-        call(node, holder, Lane::Urgent, Message::new(&Request::Confirm { key })).await?;
+    let (reply, _) = call(node, holder, Lane::Urgent, &Request::Confirm { key }).await?;
     acknowledgement(node, holder, 0, reply)
 }
 
@@ -330,7 +335,7 @@ pub(super) async fn read_many(
     node.count("read_requests_sent", 1);
     let started = node.host.now();
     let (request, has_destination) =
-        (Message::new(&Request::Read { parts, sharing }), into.is_some());
+        (Request::Read { parts, sharing }.to(holder, Bytes::new()), into.is_some());
     match call_into(node, holder, lane, request, into).await {
         Ok((Reply::Parts(results), mut body)) if results.len() == lens.len() => {
             if !is_small {
@@ -369,7 +374,11 @@ pub(crate) fn discard(node: &Node, holder: NodeId, key: ShardKey) {
     if holder == node.config.node {
         node.delete_shard(key);
     } else if let Some(address) = node.roster.address(holder) {
-        node.network.send(&address, Service::Engine, Message::new(&Request::Discard { key }));
+        node.network.send(
+            &address,
+            Service::Engine,
+            Request::Discard { key }.to(holder, Bytes::new()),
+        );
     }
 }
 
@@ -379,19 +388,19 @@ pub(super) async fn discard_and_wait(
     holder: NodeId,
     key: ShardKey,
 ) -> Result<(), Failure> {
-    call(node, holder, Lane::Urgent, Message::new(&Request::Discard { key })).await.map(drop)
+    call(node, holder, Lane::Urgent, &Request::Discard { key }).await.map(drop)
 }
 
 /// What a node says of itself.
 pub(crate) async fn report(node: &Node, peer: NodeId) -> Option<NodeReport> {
-    match call(node, peer, Lane::Urgent, Message::new(&Request::Report)).await {
-        Ok((Reply::Report(from, report), _)) if from == peer => Some(report),
+    match call(node, peer, Lane::Urgent, &Request::Report).await {
+        Ok((Reply::Report(report), _)) => Some(report),
         _ => None,
     }
 }
 
 pub(crate) async fn jobs(node: &Node, peer: NodeId, query: JobQuery) -> Vec<JobRecord> {
-    match call(node, peer, Lane::Read, Message::new(&Request::Jobs(query))).await {
+    match call(node, peer, Lane::Read, &Request::Jobs(query)).await {
         Ok((Reply::Jobs(jobs), _)) => jobs,
         _ => Vec::new(),
     }
@@ -399,7 +408,7 @@ pub(crate) async fn jobs(node: &Node, peer: NodeId, query: JobQuery) -> Vec<JobR
 
 /// What a transaction's own node says of its id.
 pub(crate) async fn whose(node: &Node, txn: TxnId) -> Option<Issued> {
-    match call(node, txn.node, Lane::Urgent, Message::new(&Request::Whose { txn })).await {
+    match call(node, txn.node, Lane::Urgent, &Request::Whose { txn }).await {
         Ok((Reply::Issued(issued), _)) => Some(issued),
         _ => None,
     }
@@ -429,7 +438,8 @@ pub(super) async fn forward(node: &Node, source: NodeId, order: Forward) -> Opti
 /// A call whose time and outcome are not held against the peer.
 async fn probe(node: &Node, peer: NodeId, request: &Request) -> Option<Reply> {
     let address = address_of(node, peer)?;
-    let call = node.network.call(&address, Lane::Urgent, Service::Engine, Message::new(request));
+    let call =
+        node.network.call(&address, Lane::Urgent, Service::Engine, request.to(peer, Bytes::new()));
     timeout(DISK_WITHIN, call).await.ok()?.ok()?.decode().ok()
 }
 
@@ -461,9 +471,9 @@ fn call(
     node: &Node,
     peer: NodeId,
     lane: Lane,
-    request: Message,
+    request: &Request,
 ) -> impl Future<Output = Result<(Reply, Bytes), Failure>> {
-    call_into(node, peer, lane, request, None)
+    call_into(node, peer, lane, request.to(peer, Bytes::new()), None)
 }
 
 async fn call_into(
