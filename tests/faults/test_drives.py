@@ -150,6 +150,26 @@ def test_the_directory_keeps_its_bound_when_a_node_loses_its_large_drive():
         check(nodes, 0)
 
 
+def test_a_second_dir_on_the_first_drive_leaves_the_directory_its_room():
+    with running(1, memory="1GiB") as nodes, contextlib.ExitStack() as mounts:
+        nodes.command("down")
+        shrink_first_drive(nodes, 0, mounts)
+        small, large, moved = drives_of(nodes, 0)
+        for entry in small.iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+        shutil.copytree(moved, small / "a")
+        set_dir(nodes, 0, [small / "a", small / "b", large])
+        nodes.up()
+        values = noise(0, 24 * MIB)
+
+        def write(number: int) -> None:
+            nodes.connect().create(f"data/{number}", values.size, "u1")[:] = values
+
+        with ThreadPoolExecutor(6) as threads:
+            list(threads.map(write, range(30)))
+        assert shutil.disk_usage(small).free > 64 * MIB
+
+
 def test_shards_leave_the_directory_its_room_on_a_small_first_drive():
     with running(3, memory="1GiB") as nodes, contextlib.ExitStack() as mounts:
         nodes.command("down")

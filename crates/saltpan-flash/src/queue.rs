@@ -92,6 +92,12 @@ impl Queue {
         }
     }
 
+    /// Times a call that a put may wait for, but only if it stalls. A quick one says nothing of writes.
+    pub async fn watch<T>(&self, call: impl Future<Output = T>) -> T {
+        let _timer = self.start_timer(Operation::Write);
+        call.await
+    }
+
     fn start_timer(&self, operation: Operation) -> Timer<'_> {
         let number = self.latency.lock().handle_start(Instant::now());
         Timer { queue: self, number, operation, is_done: false }
@@ -152,9 +158,7 @@ impl File for QueuedFile {
     }
 
     async fn allocate(&self, bytes: Range<u64>) -> io::Result<()> {
-        // Never marked as done, so it counts only if it stalls. A quick one says nothing of writes.
-        let _timer = self.queue.start_timer(Operation::Write);
-        self.file.allocate(bytes).await
+        self.queue.watch(self.file.allocate(bytes)).await
     }
 
     async fn punch(&self, bytes: Range<u64>) -> io::Result<()> {

@@ -33,7 +33,7 @@ pub(crate) struct Drive {
 
 impl Drive {
     pub async fn open(&self, name: &str) -> std::io::Result<Arc<dyn File>> {
-        Ok(self.queue.attach(self.disk.open(name).await?))
+        Ok(self.queue.attach(self.queue.watch(self.disk.open(name)).await?))
     }
 }
 

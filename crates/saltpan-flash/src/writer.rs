@@ -215,10 +215,11 @@ async fn grow(shared: &Shared, set: SlabSet, pages: u32) -> Result<()> {
 
 /// How many pages to warm at once: more as the store grows, and fewer as it nears a limit.
 async fn growth_step(shared: &Shared, set: SlabSet, pages: u32) -> Result<u32> {
-    let free_bytes = shared.drive(set.drive).disk.free_bytes().await?;
+    let drive = shared.drive(set.drive);
+    let free_bytes = drive.queue.watch(drive.disk.free_bytes()).await?;
     let used_bytes = shared.catalog.lock().used_bytes();
     let spare_bytes = MIN_SPARE_BYTES + shared.catalog.lock().drives.used_bytes(set.drive) / 100;
-    let reserved_bytes = shared.drive(set.drive).reserved_bytes.get();
+    let reserved_bytes = drive.reserved_bytes.get();
     let available = free_bytes.saturating_sub(spare_bytes + reserved_bytes) / PAGE_BYTES;
     if available < pages.into() {
         return Err(StoreError::Full);

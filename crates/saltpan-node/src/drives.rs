@@ -77,17 +77,18 @@ impl Drives {
         &self.dirs[0]
     }
 
-    /// Their folders of shards. Directories on one file system share its size.
+    /// Their folders of shards. Directories on one file system share its size, and what is reserved on it.
     pub(crate) fn for_store(&self, metrics: &Metrics) -> Result<Vec<DriveConfig>> {
         metrics.counter("flash_drives_failed").set(self.failed as u64);
         let devices = self.dirs.iter().map(FlashDir::device).collect::<Result<Vec<_>>>()?;
+        let reserved = BTreeMap::from_iter(devices.iter().map(|it| (*it, Counter::default())));
         let open = |(dir, device): (&FlashDir, &u64)| {
             let sharers = devices.iter().filter(|&other| other == device).count() as u64;
             Ok(DriveConfig {
                 name: dir.path().display().to_string(),
                 disk: dir.disk(SHARDS, metrics)?,
                 size_bytes: dir.file_system_bytes()? / sharers,
-                reserved_bytes: Counter::default(),
+                reserved_bytes: reserved[device].clone(),
             })
         };
         self.dirs.iter().zip(&devices).map(open).collect()

@@ -8,6 +8,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::node::Node;
 
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
 /// The order of a pass. A shard keeps its position whatever others come and go.
 fn position_of(key: &ShardKey) -> u64 {
     let extent = key.name.extent;
@@ -26,8 +28,7 @@ pub(super) async fn scrub_for_ever(node: Arc<Node>) {
         keys.sort_unstable_by_key(|key| position_of(key).wrapping_sub(start));
         for key in keys {
             position.set(position_of(&key));
-            // The store quarantines a shard that fails, and hands its key to the collector.
-            let bytes = node.store.verify(key).await.unwrap_or(0);
+            let bytes = verify(&node, key).await;
             node.count("scrubbed_bytes", bytes);
             owed +=
                 Duration::from_secs_f64(bytes as f64 / node.config.scrub_bytes_per_s.max(1) as f64);
@@ -37,4 +38,16 @@ pub(super) async fn scrub_for_ever(node: Arc<Node>) {
         }
         node.count("scrub_passes", 1);
     }
+}
+
+/// Gives the bytes that were found sound. The store quarantines a shard that fails or whose drive hangs,
+/// hands its key to the collector, and tries it again by itself.
+async fn verify(node: &Node, key: ShardKey) -> u64 {
+    let mut verified = std::pin::pin!(node.store.verify(key));
+    while node.store.contains(&key) {
+        if let Ok(bytes) = timeout(LOOK_AGAIN_AFTER, &mut verified).await {
+            return bytes.unwrap_or(0);
+        }
+    }
+    0
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use saltpan_proto::directory::{Membership, NodeState, Rings};
+use saltpan_proto::directory::{Membership, NodeState, Rings, Slowness};
 use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -176,10 +176,11 @@ impl Roster {
         self.peers.lock().entry(node).or_default().without_drive_until = now + SUSPECT_FOR;
     }
 
-    /// The peers that have just said so.
+    /// The peers that have just said so, and those whose disks have stalled.
     pub fn without_drive(&self, now: Duration) -> BTreeSet<NodeId> {
         let peers = self.peers.lock();
-        peers.iter().filter(|(_, it)| now < it.without_drive_until).map(|(&id, _)| id).collect()
+        let failed = peers.iter().filter(|(_, it)| now < it.without_drive_until);
+        failed.map(|(&id, _)| id).chain(self.slow_nodes.with(Slowness::StalledDisk)).collect()
     }
 
     /// Notes that the network gave up on a peer. One that is merely slow is only a suspect.
@@ -218,7 +219,7 @@ impl Roster {
         if !failing.is_empty() && self.has_peer_as_full_as(RETRY_SLOW_DISKS_PERCENT) {
             failing.retain(|&id| !self.slow_nodes.may_retry(id) || self.is_unreachable(id, now));
         }
-        failing.extend(self.slow_nodes.answering_slowly());
+        failing.extend(self.slow_nodes.with(Slowness::Answers));
         failing
     }
 

@@ -62,10 +62,10 @@ impl SlowNodes {
         self.nodes.lock().keys().copied().collect()
     }
 
-    /// Those that are slow for their [`Slowness::Answers`].
-    pub fn answering_slowly(&self) -> Vec<NodeId> {
+    /// Those that are slow in this way.
+    pub fn with(&self, why: Slowness) -> Vec<NodeId> {
         let nodes = self.nodes.lock();
-        nodes.iter().filter(|(_, it)| it.0 == Slowness::Answers).map(|(&node, _)| node).collect()
+        nodes.iter().filter(|(_, it)| it.0 == why).map(|(&node, _)| node).collect()
     }
 
     pub fn slow_for(&self, node: NodeId, now: Duration) -> Option<Duration> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltpan_engine::{Config, Engine};
 use saltpan_proto::{Intent, Result};
-use saltpan_runtime::fake::World;
+use saltpan_runtime::fake::{FakeDisk, World};
 use tokio::time::sleep;
 
 use crate::pool::{Pool, begin, create, read, total};
@@ -78,5 +78,47 @@ fn commits_go_on_beside_a_dead_drive_in_the_only_node_of_a_third_domain() {
         sleep(Duration::from_secs(120)).await;
         assert_eq!(under_protected().await, 0);
         assert_eq!(is_whole(engine).await, Ok(true));
+    });
+}
+
+#[test]
+fn commits_go_on_beside_a_hung_drive_in_the_only_node_of_a_third_domain() {
+    for first_len in [100, SLAB_BYTES] {
+        World::run(0, async |world| {
+            let in_racks = |it: Config| Config { domain: format!("rack {}", it.node.0 / 2), ..it };
+            let (pool, nodes) = Pool::found(world, 5, in_racks).await;
+            let engine = &nodes[0].engine;
+            create(engine, SLABS * SLAB_BYTES).await;
+            pool.disks[4].set_hung(true);
+            write(engine, 0, first_len).await.unwrap();
+            for slab in 0..SLABS {
+                write(&nodes[slab % 5].engine, slab, SLAB_BYTES).await.unwrap();
+                sleep(Duration::from_secs(8)).await;
+            }
+
+            pool.disks[4].set_hung(false);
+            sleep(Duration::from_secs(120)).await;
+            assert_eq!(engine.status().await.directory.unwrap().under_protected_bytes, 0);
+            assert_eq!(is_whole(engine).await, Ok(true));
+        });
+    }
+}
+
+#[test]
+fn the_scrub_of_a_sound_drive_goes_on_beside_a_hung_one() {
+    World::run(0, async |world| {
+        let often = |it| Config { scrub_rest: Duration::from_secs(5), ..it };
+        let (mut pool, mut nodes) = Pool::found(world.clone(), 3, often).await;
+        pool.second_disks.insert(2, FakeDisk::new(&world));
+        nodes[2].host.kill();
+        nodes[2] = pool.start(2).await;
+        sleep(Duration::from_secs(10)).await;
+        create(&nodes[0].engine, SLABS * SLAB_BYTES).await;
+        fill(&nodes[0].engine).await.unwrap();
+        pool.second_disks[&2].set_hung(true);
+        sleep(Duration::from_secs(10)).await;
+        let passes = total(&nodes[2..], "scrub_passes");
+        sleep(Duration::from_secs(200)).await;
+        assert!(total(&nodes[2..], "scrub_passes") > passes);
     });
 }
