@@ -1,5 +1,7 @@
 //! A leader that stops leading has the other voters stand at once, so that none waits for a timeout.
 
+use std::collections::BTreeMap;
+
 use saltpan_proto::NodeId;
 
 use super::context::Context;
@@ -15,6 +17,8 @@ const STAND_BACK_TICKS: u64 = 80;
 pub(super) struct HandOver {
     /// The tick at which this node last gave up the lead for being slow.
     pub gave_way_at: Option<u64>,
+    /// The tick at which each node was last known to lead.
+    pub led_at: BTreeMap<NodeId, u64>,
     term: u64,
     /// The voters that have yet to be urged, the best last.
     successors: Vec<NodeId>,
@@ -31,6 +35,7 @@ impl HandOver {
     }
 
     pub fn tick(&mut self, cx: &Context, raft: &RaftNode, transport: &Transport) {
+        self.led_at.extend(raft.leader().map(|leader| (leader, cx.ticks)));
         if raft.term() == self.term
             && cx.ticks >= self.next_at_tick
             && let Some(successor) = self.successors.pop()

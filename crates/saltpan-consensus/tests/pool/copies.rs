@@ -2,9 +2,13 @@
 
 use std::ops::Range;
 
+use saltpan_consensus::Freshness;
+use saltpan_proto::Error;
+use saltpan_proto::directory::Query;
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
+use crate::agent::Agent;
 use crate::harness::{Pool, address, for_seeds, seconds};
 
 /// Runs a test with a copy that has only been given new addresses, and with one that is renumbered.
@@ -392,4 +396,48 @@ fn a_node_that_is_added_to_a_renumbered_copy_joins_that_and_not_the_original() {
         pool.await_health(seconds(10)).await;
         copy.await_health(seconds(10)).await;
     });
+}
+
+/// A frozen voter's clone commits with two voters, and the original then wakes beside the other two.
+fn part_a_clone_from_its_original(has_joined: bool) {
+    World::run(0, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let leader = pool.leader().unwrap();
+        let [twin, follower, others @ ..] = &pool.all_but(&[leader])[..] else { panic!() };
+        pool.slow_to_join.push(*twin);
+        let wake_original = pool.start_clone(*twin);
+        pool.await_that(seconds(2), "the clone votes", || pool.voters().contains(twin)).await;
+        if has_joined {
+            pool.await_health(seconds(10)).await;
+        }
+        for near in [leader, *follower, *twin] {
+            others.iter().for_each(|&far| pool.network.cut(&address(near), &address(far)));
+        }
+        let name = pool.write(leader, seconds(1)).await.unwrap();
+        [leader, *follower].into_iter().for_each(|node| pool.kill(node));
+        for &far in others {
+            pool.network.set_cut(&address(*twin), &address(far), false);
+            pool.network.set_cut(&address(far), &address(*twin), false);
+        }
+        wake_original(&mut pool);
+        let ask = async |it: Agent| {
+            it.control.ask(Query::Array { name }, Freshness::Newest, seconds(8)).await
+        };
+        let answer = pool.on(others[0], ask).await;
+        assert!(
+            !matches!(answer, Err(Error::NotFound(_))),
+            "a confirmed array is missing at Newest"
+        );
+    });
+}
+
+#[test]
+fn a_voter_makes_no_quorum_once_its_clone_has_joined() {
+    part_a_clone_from_its_original(true);
+}
+
+#[test]
+#[should_panic(expected = "is missing at Newest")] // Known issue KN10.
+fn nor_does_it_if_its_clone_has_only_voted() {
+    part_a_clone_from_its_original(false);
 }

@@ -198,6 +198,21 @@ impl Pool {
         });
     }
 
+    /// Freezes a node, and starts a copy of its disk at its address. The result kills that and wakes the original.
+    pub fn start_clone(&mut self, node: usize) -> impl FnOnce(&mut Self) + use<> {
+        self.nodes[node].host.pause();
+        let give_back = self.network.remember_host_at(&self.addresses[node]);
+        let clone = self.copy().nodes.swap_remove(node);
+        let original = std::mem::replace(&mut self.nodes[node], clone);
+        self.start(node);
+        move |pool| {
+            pool.kill(node);
+            give_back();
+            original.host.resume();
+            pool.nodes[node] = original;
+        }
+    }
+
     /// Starts nodes in a random order, a little apart, as a script would.
     pub async fn start_all(&mut self, nodes: Vec<usize>) {
         for node in self.choose(nodes.len(), nodes) {

@@ -263,15 +263,33 @@ fn a_leader_that_stutters_gives_way_although_no_data_moves() {
 }
 
 #[test]
-#[should_panic(expected = "the lead went round")] // Known issue CON60.
 fn the_lead_is_not_passed_round_if_whoever_has_it_seems_slow() {
     World::run(0, async |world| {
-        let (_pool, nodes) = found(world, 3).await;
+        let (pool, nodes) = found(world, 3).await;
+        pool.network.buffer_for_paused_hosts();
         let (until, mut leaders) = (Instant::now() + Duration::from_secs(28), Vec::new());
         while Instant::now() < until {
             leaders.extend(nodes.iter().position(|node| node.control.role().leader));
             let host = &nodes[*leaders.last().unwrap()].host;
             host.stutter(Duration::from_millis(90), Duration::from_millis(10)).await;
+        }
+        leaders.dedup();
+        assert!((2..=nodes.len() + 1).contains(&leaders.len()), "the lead went round: {leaders:?}");
+    });
+}
+
+#[test]
+fn nor_is_it_if_whoever_has_it_has_a_slow_disk() {
+    World::run(0, async |world| {
+        let (pool, nodes) = found(world, 3).await;
+        create(&nodes[0].engine, 1).await;
+        let (until, mut leaders) = (Instant::now() + Duration::from_secs(28), Vec::new());
+        while Instant::now() < until {
+            leaders.extend(nodes.iter().position(|node| node.control.role().leader));
+            for (node, disk) in pool.disks.iter().enumerate() {
+                disk.set_latency_ms(if leaders.last() == Some(&node) { 200..201 } else { 0..2 });
+            }
+            begin(&nodes[0].engine, Intent::Write, 0..1).await.unwrap();
         }
         leaders.dedup();
         assert!((2..=nodes.len() + 1).contains(&leaders.len()), "the lead went round: {leaders:?}");

@@ -65,6 +65,8 @@ struct Wires {
     lossy_links: BTreeMap<String, u64>,
     /// By sender and receiver. They are counted only while some link is lossy.
     packets: BTreeMap<(String, String), Packets>,
+    /// See [`FakeNetwork::buffer_for_paused_hosts`].
+    buffers_for_paused: bool,
     conditions: Conditions,
     conditions_at: BTreeMap<String, Conditions>,
     bytes_per_s_to: BTreeMap<String, u64>,
@@ -100,6 +102,18 @@ impl FakeNetwork {
             pending().await
         }));
         Arc::new(Endpoint { network: self.clone(), port, last_sent: Mutex::default() })
+    }
+
+    /// From now on a paused host gets its messages as soon as it runs again, as from its kernel's buffers.
+    /// Otherwise it gets only those that are resent just while it runs, so one that stutters may be deaf.
+    pub fn buffer_for_paused_hosts(&self) {
+        self.wires.lock().buffers_for_paused = true;
+    }
+
+    /// The result gives `address` back to the host that has it now.
+    pub fn remember_host_at(&self, address: &str) -> impl FnOnce() + use<> {
+        let (wires, port) = (self.wires.clone(), self.wires.lock().ports.get(address).cloned());
+        move || wires.lock().ports.extend(port.map(|port| (port.address.clone(), port)))
     }
 
     /// Loses everything that `from` sends to `to`.
@@ -264,7 +278,8 @@ impl FakeNetwork {
             if Instant::now() >= deadline || to.host.is_dead() {
                 return false;
             }
-            sleep(RECHECK).await;
+            let is_buffered = self.wires.lock().buffers_for_paused && to.host.is_paused();
+            sleep(if is_buffered { Duration::from_millis(1) } else { RECHECK }).await;
         }
         true
     }

@@ -37,7 +37,8 @@ const ROUND_EVERY_TICKS: u64 = 10;
 /// A hand-over needs the link that may be at fault. After this long the leader just steps down.
 const HAND_OVER_TICKS: u64 = 10;
 /// If all are equally slow, a new leader is no cure. So a node that has never seen a quick round
-/// in this leadership, or that only its peers find slow, gives way only this often.
+/// in this leadership, that only its peers find slow, or whose successors have all just led, gives way
+/// only this often.
 const RESPITE_TICKS: u64 = 600;
 
 /// Why a leader should give way.
@@ -209,9 +210,12 @@ impl SlowLeaderDetector {
             return;
         };
         let mut successors = raft.successors(voter_set);
-        successors.sort_by_key(|&node| !is_named(node));
+        let is_untried =
+            |node| hand_over.led_at.get(&node).is_none_or(|then| now - then > RESPITE_TICKS);
+        successors.sort_by_key(|&node| (!is_named(node), is_untried(node)));
         if let Some(&successor) = successors.last()
             && (why != Complaint::Named || !is_named(successor))
+            && (is_rested || is_untried(successor))
         {
             tracing::warn!(node = %cx.node(), "the leader gives way, because {}", why.describe());
             (self.giving_way_since, hand_over.gave_way_at) = (Some(now), Some(now));
