@@ -51,6 +51,8 @@ pub(crate) fn running_time() -> Instant {
 pub(crate) struct WaitLimit {
     deadline: Option<Instant>,
     next_check: Option<Instant>,
+    /// Set if the deadline moves this far ahead whenever the node shows that it is running.
+    renewal: Option<Duration>,
 }
 
 impl WaitLimit {
@@ -60,18 +62,39 @@ impl WaitLimit {
         Self {
             deadline: limit.and_then(|limit| now.checked_add(limit)),
             next_check: Some(now + CHECK_EVERY),
+            renewal: None,
         }
+    }
+
+    /// Until interrupted, or until the node has answered nothing for `limit`.
+    pub(crate) fn while_alive(limit: Duration) -> Self {
+        Self { renewal: Some(limit), ..Self::interruptible(Some(limit)) }
+    }
+
+    /// Once half of such a limit is over, gives `ping` the other half, and starts again if it succeeds.
+    pub(crate) fn renew(&mut self, ping: impl FnOnce(Self) -> Result<()>) -> Result<()> {
+        if let Some((limit, deadline)) = self.renewal.zip(self.deadline)
+            && running_time() + limit / 2 >= deadline
+        {
+            ping(Self::interruptible(Some(limit / 2)))?;
+            *self = Self::while_alive(limit);
+        }
+        Ok(())
     }
 
     /// Until `deadline`, by [`running_time`], whatever happens.
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self { deadline: Some(deadline), next_check: None }
+        Self { deadline: Some(deadline), next_check: None, renewal: None }
     }
 
     /// The same, but over after `limit` at the latest.
     pub(crate) fn at_most(self, limit: Duration) -> Self {
         let Some(latest) = running_time().checked_add(limit) else { return self };
-        Self { deadline: Some(self.deadline.map_or(latest, |it| it.min(latest))), ..self }
+        Self {
+            deadline: Some(self.deadline.map_or(latest, |it| it.min(latest))),
+            renewal: None,
+            ..self
+        }
     }
 
     /// The same, but not over before `limit`.

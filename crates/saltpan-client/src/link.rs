@@ -19,7 +19,7 @@ use rustix::net::{self, SendFlags, Shutdown};
 use saltpan_proto::local::{Call, Handle, Reply, ToNode, ToProgram};
 
 use crate::descriptor::PrivateFd;
-use crate::interrupt::{WaitLimit, interruptions};
+use crate::interrupt::WaitLimit;
 use crate::memory::{CopyShare, Memory, Want};
 use crate::wire::{self, Inbox, unexpected};
 use crate::{
@@ -306,6 +306,7 @@ impl Link {
                 self.flush();
                 return Ok(answer);
             }
+            wait_limit.renew(|limit| self.ping(limit))?;
             let sleep = wait_limit.next_sleep().inspect_err(|_| self.flush())?;
             if let Some(answer) = deferring_signals(|| self.wait_once(answers, sleep)) {
                 return Ok(answer);
@@ -348,20 +349,9 @@ impl Link {
         (!is_silence).then_some(answer)
     }
 
-    /// Likewise for a call that may take any time, for as long as the node answers others `within` a time.
-    pub(crate) fn verdict_while_alive(
-        &self,
-        answer: &Receiver<Result<Reply>>,
-        within: Duration,
-    ) -> Option<Result<Reply>> {
-        let (limit, interrupted) = (|| WaitLimit::interruptible(Some(within)), interruptions());
-        loop {
-            let verdict = self.verdict(answer, limit());
-            if verdict.is_some() || interruptions() > interrupted {
-                return verdict;
-            }
-            self.verdict(&self.ask(Call::Account).1, limit()).map(drop)?;
-        }
+    /// Returns once the node has answered a call that waits for nothing, or the link has broken.
+    fn ping(&self, wait_limit: WaitLimit) -> Result<()> {
+        self.wait(&self.ask(Call::Account).1, wait_limit).map(drop)
     }
 
     /// Hangs up, after which the node may reuse every slot that it pinned.

@@ -23,7 +23,8 @@ use crate::{
     wire,
 };
 
-/// A running node answers well within this, if only to say that it has no quorum.
+/// A running node answers well within this, if only to say that it has no quorum. A call that waits
+/// for its turn at the directory may take longer, but the node answers others meanwhile.
 const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 /// How long after a call's own timeout its node is taken to be frozen.
 const TIMEOUT_GRACE: Duration = Duration::from_secs(10);
@@ -138,13 +139,8 @@ impl Pool {
             let reply = session.link.call(Call::Ticket, wait_limit)?;
             unpack!(reply, Reply::Ticket(ticket) => (Arc::clone(session), wait_limit, ticket))
         })?;
-        let (link, is_long) =
-            (&session.link, matches!(change, CatalogChange::CreateSnapshot { .. }));
-        let (_, answer) = link.ask(Call::Catalog { ticket, change, expected });
-        let verdict = match is_long {
-            true => link.verdict_while_alive(&answer, ANSWER_LIMIT / 2),
-            false => link.verdict(&answer, wait_limit),
-        };
+        let (_, answer) = session.link.ask(Call::Catalog { ticket, change, expected });
+        let verdict = session.link.verdict(&answer, wait_limit);
         verdict.ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
     }
 
@@ -235,7 +231,10 @@ impl Pool {
     fn version_within(&self, timeout: Option<Duration>) -> Result<Version> {
         let empty_page = ArrayListing { after: Some(char::MAX.into()), ..ArrayListing::default() };
         let reply = self.repeating_within(timeout, |session, timeout| {
-            let wait_limit = patience_for(timeout).at_most(ANSWER_LIMIT);
+            let wait_limit = match timeout {
+                Some(_) => patience_for(timeout).at_most(ANSWER_LIMIT),
+                None => WaitLimit::while_alive(ANSWER_LIMIT),
+            };
             session.link.call(Call::Arrays(empty_page.clone()), wait_limit)
         })?;
         unpack!(reply, Reply::Arrays(page) => page.version)
@@ -377,8 +376,7 @@ impl Pool {
         &self,
         call: impl Fn(&Arc<Session>, WaitLimit) -> Result<T>,
     ) -> Result<T> {
-        let answered =
-            |session: &Arc<Session>| call(session, WaitLimit::interruptible(Some(ANSWER_LIMIT)));
+        let answered = |session: &Arc<Session>| call(session, WaitLimit::while_alive(ANSWER_LIMIT));
         self.connection.repeating(WaitLimit::interruptible(None), answered)
     }
 

@@ -16,7 +16,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::POLL_TIMEOUT;
 use crate::client::{
-    Attesters, Kind, NoAnswer, Readers, Submitter, Way, call_leader, call_leader_of_term, discovery,
+    Attesters, Kind, NoAnswer, Readers, Submitter, Timeout, Way, call_leader, call_leader_of_term,
+    discovery,
 };
 use crate::pool_view::Members;
 use crate::shared::Shared;
@@ -111,9 +112,9 @@ impl Control {
     pub async fn submit(
         &self,
         command: Command,
-        within: Duration,
+        within: impl Into<Timeout>,
     ) -> Result<Result<Applied>, NoAnswer> {
-        let (caller, started) = (Caller::of_this_task(), Instant::now());
+        let (caller, started, within) = (Caller::of_this_task(), Instant::now(), within.into());
         let reporter = match command {
             Command::Missing { node, .. } | Command::Found { node, .. } => {
                 Some((node, self.instance()))
@@ -141,10 +142,9 @@ impl Control {
             }
             Way::Grouped(_) => None,
         };
-        let within = within.saturating_sub(started.elapsed());
-        let (started, mut pause) = (Instant::now(), Duration::ZERO);
+        let (mut busy_since, mut pause) = (None, Duration::ZERO);
         loop {
-            let (left, submission) = (within.saturating_sub(started.elapsed()), submission.clone());
+            let (left, submission) = (within.since(started), submission.clone());
             let reply = match way {
                 Way::Alone { .. } => {
                     let request = self.shared.request(Call::Submit(submission));
@@ -156,7 +156,8 @@ impl Control {
             let why = match reply {
                 Ok(Reply::Applied(Ok(Applied::Busy)) | Reply::Declined { .. }) => {
                     pause = (2 * pause).clamp(FIRST_BUSY_PAUSE, MAX_BUSY_PAUSE);
-                    if started.elapsed() + pause < within {
+                    let first = *busy_since.get_or_insert_with(Instant::now);
+                    if within.since(started).allows_repeat(first, pause) {
                         sleep(pause).await;
                         continue;
                     }
@@ -172,7 +173,12 @@ impl Control {
     }
 
     /// Asks a question. `Unavailable` if no voter answers in time.
-    pub async fn ask(&self, query: Query, fresh: Freshness, within: Duration) -> Result<Answer> {
+    pub async fn ask(
+        &self,
+        query: Query,
+        fresh: Freshness,
+        within: impl Into<Timeout>,
+    ) -> Result<Answer> {
         // The whole membership of a large pool takes its leader as long as a hundred commits.
         let query = match (query, *self.leased.lock()) {
             (Query::Membership, Some(incarnation)) => {
@@ -181,21 +187,32 @@ impl Control {
             }
             (query, _) => query,
         };
-        self.query(query, fresh, Duration::ZERO, within).await
+        self.query(query, fresh, Duration::ZERO, within.into()).await
     }
 
     /// As [`ask`](Self::ask), but the voter holds the question for up to a second while its answer
     /// is *Pending*.
-    pub async fn watch(&self, query: Query, at_least: Version, within: Duration) -> Result<Answer> {
-        let (fresh, hold) = (Freshness::AtLeast(at_least), MAX_HOLD.min(within / 2));
+    pub async fn watch(
+        &self,
+        query: Query,
+        at_least: Version,
+        within: impl Into<Timeout>,
+    ) -> Result<Answer> {
+        let within = within.into();
+        let (fresh, hold) = (Freshness::AtLeast(at_least), MAX_HOLD.min(within.least() / 2));
         Caller::of_this_task().waiting().run(self.query(query, fresh, hold, within)).await
+    }
+
+    /// Waits for `work`, which waits for other calls to the directory. `None` if the time is over first.
+    pub async fn wait_for<T>(&self, work: impl Future<Output = T>, within: Timeout) -> Option<T> {
+        within.run(&self.shared, work).await
     }
 
     /// Renews the node's lease with the leader.
     pub async fn heartbeat(&self, beat: Heartbeat, within: Duration) -> Result<HeartbeatReply> {
         let sent_at = Instant::now();
         let request = |term| self.shared.request(Call::Heartbeat { beat: beat.clone(), term });
-        let reply = call_leader_of_term(&self.shared, request, Duration::ZERO, within).await;
+        let reply = call_leader_of_term(&self.shared, request, Duration::ZERO, within.into()).await;
         let Reply::Heartbeat(mut reply) = reply.map_err(|it| Error::Unavailable(it.why))? else {
             return Err(mismatch());
         };
@@ -313,7 +330,7 @@ impl Control {
         query: Query,
         freshness: Freshness,
         hold: Duration,
-        within: Duration,
+        within: Timeout,
     ) -> Result<Answer> {
         let started = Instant::now();
         let reader = match freshness {
@@ -341,13 +358,13 @@ impl Control {
         }
         if let Some(reader) = reader {
             let call = self.shared.call(&reader, Lane::Control, request.clone());
-            let limit = hold + READER_TIMEOUT.min(within / 2);
+            let limit = hold + READER_TIMEOUT.min(within.least() / 2);
             match timeout(limit, call).await {
                 Ok(Ok(Reply::Answered(answer))) => return self.learn_from(answer),
                 _ => self.readers.lock().avoid(),
             }
         }
-        match self.ask_leader(request, hold, within.saturating_sub(started.elapsed())).await? {
+        match self.ask_leader(request, hold, within.since(started)).await? {
             Reply::Answered(answer) => self.learn_from(answer),
             _ => Err(mismatch()),
         }
@@ -358,12 +375,12 @@ impl Control {
         caller: Caller,
         request_bytes: usize,
         answer_kib: u64,
-        within: Duration,
+        within: Timeout,
     ) -> Result<Option<Permit>, NoAnswer> {
         // Waiters are idle for most of their time, and the engine bounds their number.
         let Caller::User(uid) = caller else { return Ok(None) };
         let share = self.under_way.take(caller, weight_kib(request_bytes, answer_kib, SHARE_KIB));
-        timeout(within, share).await.map_err(|_| NoAnswer {
+        within.run(&self.shared, share).await.ok_or_else(|| NoAnswer {
             maybe_logged: false,
             why: format!(
                 "user {uid} has too many calls waiting for the directory; make fewer at once, or see `saltpan status`"
@@ -371,12 +388,7 @@ impl Control {
         })
     }
 
-    async fn ask_leader(
-        &self,
-        request: Message,
-        hold: Duration,
-        within: Duration,
-    ) -> Result<Reply> {
+    async fn ask_leader(&self, request: Message, hold: Duration, within: Timeout) -> Result<Reply> {
         let reply = call_leader(&self.shared, request, hold, within).await;
         reply.map_err(|NoAnswer { why, .. }| Error::Unavailable(why))
     }

@@ -47,7 +47,7 @@ mod voter_set;
 mod watermark;
 mod wire;
 
-pub use client::NoAnswer;
+pub use client::{NoAnswer, Timeout};
 pub use config::Config;
 pub use control::Control;
 pub use identity::DuplicateNode;

@@ -9,6 +9,7 @@ use saltpan_proto::directory::{Member, Membership};
 use saltpan_proto::{NodeId, Version};
 use saltpan_runtime::{Caller, Host, Network, Shares};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::acceptance::Acceptance;
 use crate::consent::HeldConsent;
@@ -85,6 +86,8 @@ pub(crate) struct Shared {
     pub leader: Mutex<Option<Leader>>,
     /// Not a `watch`: one task may have many calls waiting, and that would wake them in random order.
     pub leader_changed: Notify,
+    /// When a leader last answered one of this node's calls.
+    pub leader_answered_at: Mutex<Option<Instant>>,
     pub relay_route: Mutex<Option<RelayRoute>>,
     pub replica: Mutex<ReplicaStatus>,
     /// The highest term [promised](crate::promise) while no replica ran. Locked after `replica`.
@@ -124,6 +127,7 @@ impl Shared {
             view: Mutex::new(known),
             leader: Mutex::default(),
             leader_changed: Notify::new(),
+            leader_answered_at: Mutex::default(),
             relay_route: Mutex::default(),
             replica: Mutex::default(),
             promised_term: Mutex::default(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_consensus::{Control, NoAnswer};
+use saltpan_consensus::{Control, NoAnswer, Timeout};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
     Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
@@ -332,7 +332,7 @@ impl Engine {
     ) -> (Result<Result<Applied>, NoAnswer>, Instant) {
         loop {
             let deadline = Instant::now() + within;
-            match self.0.control.submit(command.clone(), within).await {
+            match self.0.control.submit(command.clone(), Timeout::unless_queued(within)).await {
                 Ok(Ok(Applied::Staged(_))) => {}
                 Ok(Ok(Applied::Queued)) => sleep(ROOM_PAUSE).await,
                 answer => return (answer, deadline),
@@ -453,7 +453,7 @@ impl Engine {
         mut since: Version,
     ) -> Result<Version> {
         /// A waiter rides out a restart of the directory, not its end.
-        const WITHIN: Duration = Duration::from_secs(30);
+        const WITHIN: Timeout = Timeout::unless_queued(Duration::from_secs(30));
         check_ranges([&Declared { array, intent: Intent::Read(index.clone()) }].into_iter())?;
         loop {
             let query = Query::Changed { user: user.clone(), array, index: index.clone(), since };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use saltpan_consensus::{Control, Freshness};
+use saltpan_consensus::{Control, Freshness, Timeout};
 use saltpan_flash::{Durability, ShardStore, StoreError};
 use saltpan_proto::directory::{Answer, Applied, Command, Membership, NodeState, Query};
 use saltpan_proto::share::Payer;
@@ -51,6 +51,8 @@ use crate::waiting::Waiting;
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
 /// within the promised ten seconds.
 pub(crate) const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(8);
+/// The same, for a call that has no promised end: an overloaded directory slows it down, and does not fail it.
+pub(crate) const IN_ITS_TURN: Timeout = Timeout::unless_queued(DIRECTORY_TIMEOUT);
 /// How many extents all tasks decode lost shards of at once. The others queue here, and not at the node's port.
 pub(crate) const REBUILDS_AT_ONCE: usize = 4;
 /// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
@@ -199,12 +201,12 @@ impl Node {
 
     /// Asks the directory, as of now.
     pub async fn ask(&self, query: Query) -> Result<Answer> {
-        self.control.ask(query, Freshness::Newest, DIRECTORY_TIMEOUT).await
+        self.control.ask(query, Freshness::Newest, IN_ITS_TURN).await
     }
 
     /// Logs a command whose fate nobody needs to know if no answer comes.
     pub async fn submit(&self, command: Command) -> Result<Applied> {
-        let answer = self.control.submit(command, DIRECTORY_TIMEOUT).await;
+        let answer = self.control.submit(command, IN_ITS_TURN).await;
         answer.map_err(|silence| Error::Unavailable(silence.why))?
     }
 

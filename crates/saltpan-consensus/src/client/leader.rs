@@ -6,9 +6,9 @@ use std::time::Duration;
 use saltpan_proto::Error;
 use saltpan_proto::directory::Query;
 use saltpan_runtime::{Caller, Lane, Message, Unreachable};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::discovery;
+use super::{Timeout, discovery};
 use crate::Position;
 use crate::shared::Shared;
 use crate::wire::{Admission, Call, Freshness, Leader, Reply};
@@ -41,7 +41,7 @@ pub(crate) async fn call_leader(
     shared: &Shared,
     request: Message,
     hold: Duration,
-    within: Duration,
+    within: Timeout,
 ) -> Result<Reply, NoAnswer> {
     call_leader_of_term(shared, |_| request.clone(), hold, within).await
 }
@@ -51,19 +51,21 @@ pub(crate) async fn call_leader_of_term(
     shared: &Shared,
     request: impl Fn(u64) -> Message,
     hold: Duration,
-    within: Duration,
+    within: Timeout,
 ) -> Result<Reply, NoAnswer> {
-    let mut maybe_logged = false;
-    let reply = call_until_answered(shared, request, Route::AnyWay, hold, &mut maybe_logged);
-    let reply = timeout(within, reply).await;
-    reply.map_err(|_| NoAnswer { maybe_logged, why: shared.why_unanswered() })
+    let (started, mut maybe_logged) = (Instant::now(), false);
+    let may_repeat = |first| within.since(started).allows_repeat(first, Duration::ZERO);
+    let reply =
+        call_until_answered(shared, request, Route::AnyWay, hold, may_repeat, &mut maybe_logged);
+    let reply = within.run(shared, reply).await.flatten();
+    reply.ok_or_else(|| NoAnswer { maybe_logged, why: shared.why_unanswered() })
 }
 
 /// Returns once a leader with a quorum answers.
 pub(crate) async fn await_directory(shared: &Shared, within: Duration) -> Result<(), Error> {
     let (caller, query, freshness) = (Caller::Pool, Query::Membership, Freshness::Newest);
     let question = shared.request(Call::Ask { caller, query, freshness, hold_ms: 0 });
-    let answer = call_leader(shared, question, Duration::ZERO, within).await;
+    let answer = call_leader(shared, question, Duration::ZERO, within.into()).await;
     answer.map(drop).map_err(|silence| Error::Unavailable(silence.why))
 }
 
@@ -74,29 +76,40 @@ pub(crate) async fn admission(shared: &Shared, committed: Position) -> Admission
         let known = shared.view.lock().committed.index;
         let request = shared.request(Call::Admit { sender: shared.sender(), committed });
         let request = |_| request.clone();
-        match call_until_answered(shared, request, Route::Direct, Duration::ZERO, &mut false).await
+        match call_until_answered(
+            shared,
+            request,
+            Route::Direct,
+            Duration::ZERO,
+            |_| true,
+            &mut false,
+        )
+        .await
         {
-            Reply::Admission(admission) if admission.entry.index > known => return admission,
+            Some(Reply::Admission(admission)) if admission.entry.index > known => return admission,
             _ => sleep(MAX_PAUSE).await,
         }
     }
 }
 
 /// Sends until some leader answers. Sets `logged` while any attempt may have reached its log.
+/// `may_repeat` is told since when the present leader has been dropping the call.
 async fn call_until_answered(
     shared: &Shared,
     request_for: impl Fn(u64) -> Message,
     route: Route,
     hold: Duration,
+    may_repeat: impl Fn(Instant) -> bool,
     logged: &mut bool,
-) -> Reply {
-    let (mut pause, mut made) = (FIRST_PAUSE, None);
+) -> Option<Reply> {
+    let (mut pause, mut made) = (FIRST_PAUSE, None::<(u64, Message, Option<Instant>)>);
     loop {
         let mut changed = pin!(shared.leader_changed.notified());
         let leader = shared.leader.lock().clone();
         if let Some(Leader { address, term, .. }) = leader {
-            made.take_if(|(made_for, _)| *made_for != term);
-            let (_, request) = made.get_or_insert_with(|| (term, request_for(term)));
+            made.take_if(|(made_for, ..)| *made_for != term);
+            let (_, request, dropped_at) =
+                made.get_or_insert_with(|| (term, request_for(term), None));
             // Set first, since the caller may give up while the request is under way.
             let logged_before = std::mem::replace(logged, true);
             let outcome = tokio::select! {
@@ -106,10 +119,18 @@ async fn call_until_answered(
                 outcome = leader_suspected(shared, hold) => outcome,
             };
             match outcome {
-                Ok(Reply::Declined { maybe_logged }) => *logged = logged_before || maybe_logged,
-                Ok(reply) => return reply,
-                Err(Unreachable::NotSent) => *logged = logged_before,
-                Err(Unreachable::Lost) => {}
+                Ok(Reply::Declined { maybe_logged: false }) | Err(Unreachable::NotSent) => {
+                    *logged = logged_before;
+                }
+                Ok(Reply::Declined { .. }) | Err(Unreachable::Lost) => {
+                    if !may_repeat(*dropped_at.get_or_insert_with(Instant::now)) {
+                        return None;
+                    }
+                }
+                Ok(reply) => {
+                    *shared.leader_answered_at.lock() = Some(Instant::now());
+                    return Some(reply);
+                }
             }
         }
         shared.leader_suspected.notify_one();

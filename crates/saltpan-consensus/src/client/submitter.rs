@@ -11,8 +11,8 @@ use futures::future::join_all;
 use saltpan_proto::directory::Command;
 use saltpan_runtime::{Caller, Gathering, Permit, Shares};
 use tokio::sync::oneshot;
-use tokio::time::timeout;
 
+use super::Timeout;
 use super::leader::{NoAnswer, call_leader};
 use crate::shared::Shared;
 use crate::wire::{Call, Reply, Submission};
@@ -59,7 +59,7 @@ pub(crate) struct Submitter {
     shared: Arc<Shared>,
     alone: Shares<Queue>,
     /// Each with how long the directory may be silent.
-    waiting: Gathering<Queue, (Submission, Duration), Result<Reply, NoAnswer>>,
+    waiting: Gathering<Queue, (Submission, Timeout), Result<Reply, NoAnswer>>,
 }
 
 impl Submitter {
@@ -82,7 +82,7 @@ impl Submitter {
         self: &Arc<Self>,
         queue: Queue,
         submission: Submission,
-        within: Duration,
+        within: Timeout,
     ) -> Result<Reply, NoAnswer> {
         let (responder, reply) = oneshot::channel();
         if self.waiting.push(queue, ((submission, within), responder)) {
@@ -90,7 +90,7 @@ impl Submitter {
         }
         let reply = match queue.1 {
             Kind::Begin => reply.await.ok(),
-            Kind::End => timeout(within, reply).await.ok().and_then(Result::ok),
+            Kind::End => within.run(&self.shared, reply).await.and_then(Result::ok),
         };
         reply.unwrap_or_else(|| {
             Err(NoAnswer { maybe_logged: true, why: self.shared.why_unanswered() })
@@ -103,7 +103,7 @@ impl Submitter {
         while let Some(group) = self.waiting.next_group(queue, GROUP_BYTES, weigh) {
             let ((submissions, limits), mut responders): ((Vec<_>, Vec<_>), Vec<_>) =
                 group.into_iter().unzip();
-            let within = if queue.1 == Kind::Begin { limits[0] } else { UNTIL_ABANDONED };
+            let within = if queue.1 == Kind::Begin { limits[0] } else { UNTIL_ABANDONED.into() };
             self.shared.host.metrics().counter("command_groups").add(1);
             let request = self.shared.request(Call::SubmitAll(submissions));
             let reply = tokio::select! {

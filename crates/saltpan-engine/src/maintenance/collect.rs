@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use tracing::{debug, warn};
 
 use crate::calls::unpack;
-use crate::node::{DIRECTORY_TIMEOUT, Node};
+use crate::node::{IN_ITS_TURN, Node};
 
 const RECONCILE_EVERY: Duration = Duration::from_millis(500);
 const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -126,7 +126,7 @@ async fn delete_abandoned(node: &Node, undecided: &[SeriesKey], uptime: Duration
     if suspects.iter().all(|(_, shards)| shards.is_empty()) {
         return Ok(());
     }
-    let answer = node.control.ask(Query::Membership, Freshness::Newest, DIRECTORY_TIMEOUT).await?;
+    let answer = node.control.ask(Query::Membership, Freshness::Newest, IN_ITS_TURN).await?;
     let newest = unpack!(answer, Answer::Membership(it) => it)?;
     for (_, shards) in suspects.iter().filter(|(key, _)| is_abandoned(key, &newest)) {
         delete(node, shards);
@@ -143,7 +143,7 @@ async fn reconcile(
     let (mut undecided, mut differing) = (Vec::new(), Vec::new());
     while !keys.is_empty() {
         let query = Query::SeriesVerdicts { node: node.config.node, keys: keys.to_vec() };
-        let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+        let answer = node.control.ask(query, freshness, IN_ITS_TURN).await?;
         let verdicts =
             unpack!(answer, Answer::SeriesVerdicts(it) if answers_some(&it, keys) => it)?;
         for (&key, &verdict) in keys.iter().zip(&verdicts) {
@@ -185,7 +185,7 @@ async fn reconcile_shards(
     let (id, mut unsettled) = (node.config.node, Vec::new());
     while !keys.is_empty() {
         let query = Query::Shards { node: id, keys: keys.to_vec() };
-        let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+        let answer = node.control.ask(query, freshness, IN_ITS_TURN).await?;
         let lists = unpack!(answer, Answer::Shards(it) if answers_some(&it, keys) => it)?;
         let (answered, listed) = (lists.len(), lists.concat());
         let here = keys[..answered].iter().flat_map(|&key| held(node, key, 0..Series::MAX_EXTENTS));
@@ -198,7 +198,7 @@ async fn reconcile_shards(
         unsettled.extend(report_missing(node, listed).await?);
         for shards in Vec::from_iter(unlisted).chunks(BATCH) {
             let query = Query::Verdicts { node: id, shards: shards.to_vec() };
-            let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+            let answer = node.control.ask(query, freshness, IN_ITS_TURN).await?;
             let verdicts = unpack!(answer, Answer::Verdicts(it) if it.len() == shards.len() => it)?;
             let with = |wanted| {
                 let checked = shards.iter().zip(&verdicts).filter(move |&(_, &it)| it == wanted);
@@ -254,7 +254,7 @@ pub(crate) async fn audit(node: &Arc<Node>, freshness: Freshness) -> Result<()> 
     let (mut keys, mut after) = (BTreeSet::from_iter(shards.map(SeriesKey::of)), None);
     loop {
         let query = Query::Holdings { node: node.config.node, after };
-        let answer = node.control.ask(query, freshness, DIRECTORY_TIMEOUT).await?;
+        let answer = node.control.ask(query, freshness, IN_ITS_TURN).await?;
         let listed = unpack!(answer, Answer::Holdings(listed) => listed)?;
         let Some(&last) = listed.last() else { break };
         after = Some(last);

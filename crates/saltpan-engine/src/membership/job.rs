@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use saltpan_consensus::{Freshness, on_behalf_of};
 use saltpan_proto::directory::{Applied, Command, LockOwner, Query};
 use saltpan_proto::share::Limit;
 use saltpan_proto::{Error, Incarnation, Result, TxnId, User};
 use saltpan_runtime::Counter;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::aborts::Backlog;
 use crate::calls::{Backoff, unpack};
-use crate::node::{DIRECTORY_TIMEOUT, Node};
+use crate::node::{DIRECTORY_TIMEOUT, IN_ITS_TURN, Node};
 
 /// An id that can commit. Unless it did, dropping it closes it in the directory, which frees its
 /// locks and turns its shards into garbage.
@@ -47,10 +48,8 @@ impl Job {
     /// theirs, or the directory would see a thread that waits for itself.
     pub async fn start_locking(node: &Arc<Node>, user: &User, owner: LockOwner) -> Result<Self> {
         let mut releasing = node.lease.releasing.subscribe();
-        if timeout(DIRECTORY_TIMEOUT, releasing.wait_for(|owners| !owners.contains(&owner)))
-            .await
-            .is_err()
-        {
+        let released = releasing.wait_for(|owners| !owners.contains(&owner)).map(drop);
+        if node.control.wait_for(released, IN_ITS_TURN).await.is_none() {
             return Err(why_not_in_service(node).await);
         }
         let mut job = Self::start_writer(node, user).await?;
@@ -210,7 +209,7 @@ impl Job {
         let send = async move {
             let mut backoff = Backoff::new();
             while node.lease.incarnation() == Some(incarnation)
-                && node.control.submit(command.clone(), DIRECTORY_TIMEOUT).await.is_err()
+                && node.control.submit(command.clone(), IN_ITS_TURN).await.is_err()
             {
                 backoff.wait().await;
             }
@@ -241,22 +240,23 @@ impl Drop for Job {
 }
 
 async fn wait_for_aborts(node: &Node, uid: u32) -> Result<()> {
-    let give_up = Instant::now() + DIRECTORY_TIMEOUT;
-    let mut backoff = Backoff::new();
-    loop {
-        match node.aborts.backlog(uid, node.host.now()) {
-            None => return Ok(()),
-            Some(Backlog::Closing) if Instant::now() < give_up => backoff.wait().await,
-            Some(Backlog::Closing) => {
-                let why = format!("user {uid}'s last aborts have not reached the directory yet");
-                return Err(Error::Unavailable(format!("{why}; see `saltpan status`")));
-            }
-            Some(Backlog::Outcomes) => {
-                node.refusals.note(uid, Limit::Aborts, &Counter::default(), node.host.now());
-                return Err(Error::NoSpace(Limit::Aborts.reached_by(uid)));
+    let closed = async {
+        let mut backoff = Backoff::new();
+        loop {
+            match node.aborts.backlog(uid, node.host.now()) {
+                None => return Ok(()),
+                Some(Backlog::Closing) => backoff.wait().await,
+                Some(Backlog::Outcomes) => {
+                    node.refusals.note(uid, Limit::Aborts, &Counter::default(), node.host.now());
+                    return Err(Error::NoSpace(Limit::Aborts.reached_by(uid)));
+                }
             }
         }
-    }
+    };
+    node.control.wait_for(closed, IN_ITS_TURN).await.unwrap_or_else(|| {
+        let why = format!("user {uid}'s last aborts have not reached the directory yet");
+        Err(Error::Unavailable(format!("{why}; see `saltpan status`")))
+    })
 }
 
 async fn why_not_in_service(node: &Node) -> Error {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use saltpan_consensus::{Control, Freshness};
+use saltpan_consensus::{Control, Freshness, Timeout};
 use saltpan_proto::directory::{Answer, MapChanges, MapPage, Query};
 use saltpan_proto::{ArrayId, Error, FRAME_BYTES, Result, SeriesId, Version};
 use saltpan_runtime::{Counter, Host};
@@ -243,11 +243,13 @@ impl ArrayMap {
             let ahead: BTreeSet<_> = ahead.filter(|&id| cache.get(id, now).is_none()).collect();
             let ahead = ahead.into_iter().filter(|id| needed.binary_search(id).is_err());
             let query = Query::Series(needed.iter().copied().chain(ahead).collect());
-            let answers =
-                match control.ask(query, Freshness::AtLeast(version), KEEP_TRYING_FOR).await? {
-                    Answer::Series(answers) if !answers.is_empty() => answers,
-                    other => return Err(unexpected(other)),
-                };
+            let answers = match control
+                .ask(query, Freshness::AtLeast(version), Timeout::unless_queued(KEEP_TRYING_FOR))
+                .await?
+            {
+                Answer::Series(answers) if !answers.is_empty() => answers,
+                other => return Err(unexpected(other)),
+            };
             host.metrics().counter("series_fetched").add(answers.len() as u64);
             let mut asked = needed.drain(..answers.len().min(needed.len()));
             for series in answers {
@@ -281,7 +283,7 @@ impl ArrayMap {
         match self
             .directory
             .control
-            .ask(query, Freshness::AtLeast(at_least), KEEP_TRYING_FOR)
+            .ask(query, Freshness::AtLeast(at_least), Timeout::unless_queued(KEEP_TRYING_FOR))
             .await?
         {
             Answer::Map(page) if page.covers.contains(&start) => Ok(page),

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use saltpan_proto::directory::Command;
 use saltpan_proto::{Error, Result};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::membership::Pinned;
-use crate::node::{DIRECTORY_TIMEOUT, Node};
+use crate::node::{IN_ITS_TURN, Node};
 
 /// A secured pin stays this long, so that a run of short reads of one version waits only once.
 const LINGER_FOR: Duration = Duration::from_millis(500);
@@ -27,7 +27,10 @@ pub(super) async fn secure(node: &Node, mut pins: Pinned) -> Result<Option<Pinne
         node.submit(Command::Barrier).await
     };
     let why = "the pool's leader does not answer; see `saltpan status`";
-    timeout(DIRECTORY_TIMEOUT, reported).await.map_err(|_| Error::Unavailable(why.into()))??;
+    node.control
+        .wait_for(reported, IN_ITS_TURN)
+        .await
+        .ok_or_else(|| Error::Unavailable(why.into()))??;
     pins.mark_secured();
     Ok(Some(pins))
 }
