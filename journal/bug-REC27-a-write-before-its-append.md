@@ -6,11 +6,13 @@
 
 **Cause.** A part was checked against the appends before it, and not against those after it.
 
-**Fix.** A part's record says whether an index names rows beyond the length that it saw. Before the leader logs a batch's end, it puts those ranges through the same check (`check_may_publish`), and the batch raises `ValueError`.
+**Fix.** A part's record says whether an index names only rows beyond the length that it saw. Before the leader logs a batch's end, it puts those ranges through the same check (`check_may_publish`), and the batch raises `ValueError`.
 The mark takes the place of `SeenLength::is_from_end`, which was stored and never read. So nothing stored changes its shape, and every entry applies as before.
 
-`[-1:]` and `[:]` name no row beyond the end. Before an append they mean the rows that were there, as in a transaction, and stay allowed.
+`[-1:]`, `[:]` and a slice that starts inside the array mean the rows that were there, as in a transaction, and stay allowed before an append.
+The first attempt refused every slice that ran past the end. The simulation showed that too wide: its programs say "all rows" with a large stop.
+Its checker took this bug's batches for sound. It now fails if one commits, and allows `ValueError` for those alone.
 
 **Tests.** `transactions/test_lengths_in_batches.py::a_batch_is_refused_if_a_part_wrote_rows_before_their_append`, and the one after it for what must still work.
 
-**Cost.** A batch that appends to an array is refused if another of its parts lets a slice run past that array's end. The nodes' protocol has a new number.
+**Cost.** A batch that appends to an array is refused if another of its parts has a slice wholly beyond that array's end. The nodes' protocol has a new number.

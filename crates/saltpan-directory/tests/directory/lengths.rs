@@ -30,7 +30,8 @@ proptest! {
                     let is_fixed = matches!(axis, Axis::Slice { start: None | Some(0..), stop: Some(0..), .. });
                     let is_from_end = matches!(axis, Axis::At(..0) | Axis::Slice { start: Some(..0), .. });
                     prop_assert!(is_from_end || after.starts_with(&before));
-                    prop_assert!(seen.is_exceeded || !is_fixed);
+                    prop_assert!(!seen.is_exceeded || before.is_empty());
+                    prop_assert!(seen.is_exceeded || !is_fixed || before.is_empty() == after.is_empty());
                 }
             }
         }

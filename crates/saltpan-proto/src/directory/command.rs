@@ -236,7 +236,7 @@ pub struct Commit {
 pub struct SeenLength {
     pub array: ArrayId,
     pub rows: u64,
-    /// The index names rows beyond that length. No logged command is decided by this.
+    /// The index names only rows beyond that length. No logged command is decided by this.
     #[serde(alias = "is_from_end")]
     pub is_exceeded: bool,
 }
@@ -245,17 +245,18 @@ impl SeenLength {
     /// `None` if `index` would mean the same however many rows were appended.
     pub fn of(array: ArrayId, shape: &[u64], index: &Index) -> Option<Self> {
         let rows = *shape.first()?;
-        let is_beyond = |row: i64| u64::try_from(row).is_ok_and(|row| row > rows);
-        let (is_relative, is_exceeded) = match index.0.first().copied().unwrap_or(Axis::ALL) {
+        let (is_open, is_exceeded) = match index.0.first().copied().unwrap_or(Axis::ALL) {
             Axis::At(at) => (at < 0, false),
-            Axis::Slice { start, stop: Some(stop), .. } => {
-                (start.is_some_and(|start| start < 0) || stop < 0, is_beyond(stop))
-            }
-            Axis::Slice { start, stop: None, .. } => {
-                (true, start.is_some_and(|start| is_beyond(start.saturating_add(1))))
+            Axis::Slice { start: None, stop: None, .. } => (true, false),
+            Axis::Slice { start, stop, .. } => {
+                let (start, stop) = (start.unwrap_or(0), stop.unwrap_or(i64::MAX));
+                (
+                    start < 0 || !u64::try_from(stop).is_ok_and(|stop| stop <= rows),
+                    start < stop && u64::try_from(start).is_ok_and(|start| start >= rows),
+                )
             }
         };
-        (is_relative || is_exceeded).then_some(Self { array, rows, is_exceeded })
+        is_open.then_some(Self { array, rows, is_exceeded })
     }
 }
 

@@ -14,7 +14,7 @@ use crate::{Promise, Violation};
 const BOUND: Duration = Duration::from_secs(10);
 
 pub fn check_errors(history: &History) -> Result<(), Violation> {
-    for txn in &history.transactions {
+    for (place, txn) in history.transactions.iter().enumerate() {
         if let Some((returned, Err(error))) = &txn.begun {
             check_error(history, txn, returned.at, error)?;
         }
@@ -28,9 +28,11 @@ pub fn check_errors(history: &History) -> Result<(), Violation> {
             }
         }
         check_sees_staged_rows(history, txn)?;
+        check_not_written_in_vain(history, txn)?;
         if let Some((returned, Err(error))) = &txn.commit_returned
             && !(matches!(error, Error::BadValue(_))
-                && may_miss_staged_rows(history, txn, *returned))
+                && (may_miss_staged_rows(history, txn, *returned)
+                    || may_have_written_in_vain(history, place)))
             && !matches!(
                 error.clone().without_reason(),
                 Error::Refused(_)
@@ -82,6 +84,41 @@ fn may_miss_staged_rows(history: &History, part: &Txn, by: Moment) -> bool {
     };
     appenders_beside(history, part, is_open)
         .any(|it| it.told() != Some(Outcome::Refused) && it.commit_called.is_some_and(|at| at < by))
+}
+
+/// The other parts that append to an array of which a part has locked only rows beyond the end.
+fn appenders_of_missed_rows<'a>(
+    history: &'a History,
+    part: &'a Txn,
+) -> impl Iterator<Item = &'a Txn> {
+    let lens = part.begun().map_or(&[][..], |it| &it.lens);
+    let is_missed = move |it: &&Tile| {
+        let own = || part.tiles.iter().zip(lens).filter(|(tile, _)| tile.array == it.array);
+        own().any(|(tile, &len)| {
+            len == 0 && matches!(tile.purpose, Purpose::Write | Purpose::Update)
+        }) && own().all(|(tile, _)| tile.purpose != Purpose::Append)
+    };
+    appenders_beside(history, part, is_missed)
+}
+
+/// Whether the batch at this place of the history may have staged such a part and such another.
+fn may_have_written_in_vain(history: &History, batch: usize) -> bool {
+    let may_be_staged =
+        |it: &Txn| it.commit_called.is_some() && it.told() != Some(Outcome::Refused);
+    let mut parts = history.transactions.iter().filter(|it| it.batch == Some(batch));
+    parts.any(|it| may_be_staged(it) && appenders_of_missed_rows(history, it).any(may_be_staged))
+}
+
+/// A batch that has staged both must not commit.
+fn check_not_written_in_vain(history: &History, part: &Txn) -> Result<(), Violation> {
+    let batch = part.batch.and_then(|at| history.transactions[at].committed());
+    if batch.and(part.committed()).is_some()
+        && appenders_of_missed_rows(history, part).any(|it| it.committed().is_some())
+    {
+        return Promise::Visible
+            .broken(format!("{} wrote rows before their append", part.describe()));
+    }
+    Ok(())
 }
 
 /// A part that updates every row cannot come after one that has appended rows, which it does not see.
