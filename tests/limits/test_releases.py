@@ -5,6 +5,7 @@ import signal
 import numpy as np
 import pytest
 
+import saltpan
 from standins import MIB, StandIns, noise, wait_until
 from support import as_user
 
@@ -63,3 +64,24 @@ def test_a_users_writes_on_a_paused_node_fill_no_quota_and_cost_nobody_a_version
     stand_ins.signal(signal.SIGCONT, node)
     wait_until(lambda: stand_ins.counters("state")[node] == "up", "it to join again")
     assert np.array_equal(kept["a"][:], noise(0, 8 * MIB))
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("SEC38", raises=saltpan.Unavailable)
+def test_a_write_that_its_own_old_version_makes_room_for_leaves_another_users_larger_one(
+    start_pool, second_user: int, usual_restart_wait: None
+) -> None:
+    stand_ins = start_pool(5, "--flash", "64MiB")
+    stand_ins.wait_for_health()
+    node = (stand_ins.leader() + 1) % 5
+    pool = stand_ins.connect((node + 1) % 5)
+    own, other = pool.create("own", 64 * MIB, "u1"), pool.create("other", 80 * MIB, "u1")
+    own[:], other[:] = noise(0, 64 * MIB), noise(1, 80 * MIB)
+    with as_user(second_user):
+        kept = stand_ins.connect(node).snapshot("other")
+    pause_until_down(stand_ins, node)
+    own[:] = other[:] = 0
+    own[:] = noise(2, 64 * MIB)
+    stand_ins.signal(signal.SIGCONT, node)
+    wait_until(lambda: stand_ins.counters("state")[node] == "up", "it to join again")
+    assert np.array_equal(kept["other"][:], noise(1, 80 * MIB))

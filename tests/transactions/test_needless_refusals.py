@@ -13,7 +13,7 @@ import pytest
 
 import saltpan
 from standins import MIB, noise, wait_until
-from support import ends_within
+from support import as_user, ends_within
 
 
 @pytest.mark.parametrize("index", [7, np.s_[7:8]], ids=["row", "control"])
@@ -153,3 +153,16 @@ def test_rewrites_that_fit_do_not_cost_a_paused_node_its_versions(
         enough.set()
     stand_ins.wait_for_health()
     assert kept["small"][0] == 1
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("KN28", raises=saltpan.NoSpace)
+@pytest.mark.parametrize("columns", [np.s_[::2], np.s_[:256]], ids=["strided", "control"])
+def test_eight_snapshots_of_a_small_array_fit(start_pool, second_user: int, columns: slice) -> None:
+    stand_ins = start_pool(3)
+    with as_user(second_user):
+        pool = stand_ins.connect()
+    array = pool.create("a", (256, 512), "f4")
+    for number in range(8):
+        array[:, columns] = np.random.default_rng(number).random((256, 256))
+        pool.create_snapshot(f"s{number}", "a")

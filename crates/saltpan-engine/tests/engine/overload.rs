@@ -1,16 +1,16 @@
-//! More begins than the directory can serve within a call's timeout.
+//! More work than the directory or the network can do within a call's timeout.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_consensus::on_behalf_of;
-use saltpan_engine::BeginRequest;
+use saltpan_engine::{BeginRequest, Config};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
-use crate::pool::{Node, Pool, create, user};
+use crate::pool::{Node, Pool, begin, create, user};
 
 const RANKS: usize = 90;
 /// So many that the leader logs one request at a time.
@@ -59,4 +59,62 @@ fn begins_that_have_waited_long_fail_once_the_directory_has_no_quorum() {
         assert!(matches!(begun[RANKS - 1], Err(Error::Unavailable(_))));
         assert!(killed_at.elapsed() < Duration::from_secs(20));
     });
+}
+
+#[test]
+#[should_panic(expected = "a barrier's commit failed")] // Known issue KN24.
+fn every_commit_of_a_barrier_succeeds_at_an_overloaded_directory() {
+    const RUNS: usize = 12_000;
+    World::run(0, async |world| {
+        let whole = |it| Config {
+            record_pieces: RUNS * 2,
+            least_tile_runs: u64::MAX,
+            directory_bytes: 1 << 32,
+            ..it
+        };
+        let (pool, nodes) = Pool::found(world, 5, whole).await;
+        create(&nodes[0].engine, RANKS * 2 * RUNS).await;
+        let runs = Vec::from_iter((0..RUNS as u64).map(|at| (2 * at, &[1][..])));
+        let mut ranks = Vec::new();
+        for rank in 0..RANKS {
+            let own = rank * 2 * RUNS..(rank + 1) * 2 * RUNS;
+            ranks.push(begin(&nodes[rank % 5].engine, Intent::Write, own).await.unwrap());
+            ranks[rank].write(0, &runs).await.unwrap();
+        }
+        pool.disks.iter().for_each(|disk| disk.set_latency_ms(200..201));
+        let ended = join_all(ranks.iter().map(|it| it.commit(Duration::from_secs(10)))).await;
+        assert!(ended.iter().any(Result::is_ok));
+        assert!(ended.iter().all(Result::is_ok), "a barrier's commit failed");
+    });
+}
+
+/// Writes what takes the network 20 s, and commits.
+fn commit_a_long_write(loses_holder: bool) {
+    const BYTES: usize = 120 << 20;
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 5, |it| it).await;
+        create(&nodes[0].engine, BYTES).await;
+        pool.limit_bandwidth(2 << 20);
+        let txn = begin(&nodes[0].engine, Intent::Write, 0..BYTES).await.unwrap();
+        for at in (0..BYTES as u64).step_by(1 << 20) {
+            txn.write(0, &[(at, &vec![1; 1 << 20])]).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        if loses_holder {
+            nodes[4].host.kill();
+            sleep(Duration::from_secs(2)).await;
+        }
+        txn.commit(Duration::from_secs(10)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_write_that_outlasts_an_end_call_commits() {
+    commit_a_long_write(false);
+}
+
+#[test]
+#[should_panic(expected = "could not be saved in time")] // Known issue KN27.
+fn so_it_does_if_it_loses_a_holder_just_before_its_end() {
+    commit_a_long_write(true);
 }
