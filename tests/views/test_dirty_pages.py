@@ -83,7 +83,7 @@ def test_the_copy_of_an_append_is_written_back_as_it_fills(stand_ins, pool, fold
     check_dirty(stand_ins.run(0, code, folders[0]))
 
 
-@pytest.mark.open_bug("CL45", raises=AssertionError, shows="often")
+@pytest.mark.open_bug("CL45", cases=["append"], raises=AssertionError, shows="often")
 @pytest.mark.parametrize(
     "work",
     ["os.write(file.fileno(), x)", "[os.write(file.fileno(), row) for row in x]"],

@@ -99,7 +99,7 @@ unsafe fn write_at_once(
             || libc::fstat(file, &mut status) != 0
             || status.st_mode & libc::S_IFMT != libc::S_IFREG
         {
-            return bounce::send(file, 0, parts, writeback::as_it_goes(file, total, write));
+            return bounce::send(file, 0, parts, writeback::as_it_goes(file, write));
         }
         let is_whole = total <= writeback::MOST_DIRTY_BYTES || appends(file);
         // Too much to write at once, so its place in the file is taken first, in one step. A thread
@@ -173,7 +173,7 @@ pub unsafe fn write_whole_if(
     write: impl FnMut(Buffer, usize, usize) -> isize,
 ) -> isize {
     let total = bounce::total_bytes(parts);
-    let write = writeback::as_it_goes(file, total, write);
+    let write = writeback::as_it_goes(file, write);
     // SAFETY: the caller's promise.
     unsafe {
         match total > PIECE_BYTES && is_needed() {

@@ -1,9 +1,10 @@
-//! Keeps a large write of a view from filling memory with a file's dirty pages.
+//! Keeps the writes of views from filling memory with a file's dirty pages.
 //!
 //! Under a cap of cgroup v1 a program can be killed for those, but waits for pages that are being
 //! written. All of this may run in a signal handler.
 
 use std::ffi::{c_int, c_void};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use crate::support::{keeping_errno, uncancelled};
 
@@ -11,15 +12,19 @@ use crate::support::{keeping_errno, uncancelled};
 pub const MOST_DIRTY_BYTES: usize = 16 << 20;
 pub const STEP_BYTES: usize = 4 << 20;
 
-/// Has `write` start the file's writeback at each step, if the pieces are of a large `total`.
+/// What has been written from views, by descriptor.
+static WRITTEN_BYTES: [AtomicUsize; 256] = [const { AtomicUsize::new(0) }; _];
+
+/// Has `write` start the file's writeback at each step, however many calls that takes.
 pub fn as_it_goes(
     file: c_int,
-    total: usize,
     mut write: impl FnMut(*mut c_void, usize, usize) -> isize,
 ) -> impl FnMut(*mut c_void, usize, usize) -> isize {
     move |from, len, done| {
         let moved = write(from, len, done);
-        if total > MOST_DIRTY_BYTES && done % STEP_BYTES + moved.max(0) as usize >= STEP_BYTES {
+        let (count, bytes) =
+            (&WRITTEN_BYTES[file as usize % WRITTEN_BYTES.len()], moved.max(0) as usize);
+        if count.fetch_add(bytes, Relaxed) % STEP_BYTES + bytes >= STEP_BYTES {
             keeping_errno(|| uncancelled(|| start(file)));
         }
         moved
