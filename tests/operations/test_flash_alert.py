@@ -38,3 +38,15 @@ def test_a_full_pool_raises_the_alert(directory_only):
                 pool.create(f"a{number}", MIB, "u1")[:] = noise(number, MIB)
         used = sum(metric(page, "flash_used_bytes") for page in pages)
         assert used / sum(metric(page, "flash_capacity_bytes") for page in pages) > 0.85
+
+
+def test_a_drained_node_counts_as_no_capacity(start_pool):
+    """RBK12."""
+    stand_ins = start_pool(6)
+    stand_ins.kill(5)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        page = f"127.0.0.1:{listener.getsockname()[1]}"
+    stand_ins.up("--node", 5, "--set", f"metrics={page}")
+    wait_until(lambda: metric(page, "flash_capacity_bytes"), "its capacity")
+    stand_ins.command("drain", 5)
+    assert metric(page, "flash_capacity_bytes") == 0

@@ -44,3 +44,15 @@ def test_disks_that_are_replaced_each_after_healthy_cost_no_open_write(start_poo
             stand_ins.up()
             wait_until(lambda: stand_ins.status()["health"] == "healthy", "`healthy`", 120)
     assert all((array[row] == values + row).all() for row in range(len(array)))
+
+
+def test_an_earlier_force_does_not_count_for_a_later_drain(start_pool):
+    """RBK10."""
+    stand_ins = start_pool(6)
+    stand_ins.connect().create("a", 8 * MIB, "u1")[:] = 7
+    for _ in range(2):
+        stand_ins.command("drain", "--force", 5)
+    reader = stand_ins.start(5, "with pool.open('a').read() as x: print('open'); input()")
+    reader.hear()
+    assert "can be switched off" not in stand_ins.command("drain", "--no-wait", 5).stdout
+    assert "can be switched off" in stand_ins.command("drain", "--force", 5).stdout

@@ -14,6 +14,7 @@ import time
 import warnings
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import pytest
 import xarray as xr
@@ -376,3 +377,26 @@ def test_a_large_pools_stripes_are_widened_through_a_kill(victims):
         wait_until(is_all_wide, "every shard to be replaced", 240)
         pool = old.connect(others[6])
         assert {len(pool.open(name).locate()) for name in STRIPED} == {12}
+
+
+@pytest.mark.parametrize("upgrade", ["done", "cut off", "not begun"])
+def test_the_documented_way_back_may_be_taken_from_any_point_and_twice(upgrade):
+    """RBK6."""
+    page = (Path(__file__).parents[2] / "docs/upgrading.md").read_text()
+    (line,) = (it[2:] for it in page.splitlines() if "mv directory-0.2 directory" in it)
+    with old_pool("1b35f8d7-stopped") as old:
+
+        def files():
+            paths = old.dir.glob("node-*/directory/*")  # A copy is padded with zeros.
+            return {it: hash(it.read_bytes().rstrip(b"\0")) for it in paths}
+
+        old.start_and_stop()
+        before = files()
+        if upgrade == "done":
+            old.command("upgrade")
+        for node in old.dir.glob("node-*"):
+            if upgrade == "cut off":
+                (node / "directory-0.2").mkdir()
+                (node / "directory-0.2/checkpoint").touch()
+            subprocess.run(f"{line}; {line}", shell=True, cwd=node)
+        assert files() == before != {}

@@ -71,8 +71,27 @@ enum Progress {
     Stuck(String),
 }
 
+/// Whether a command goes by the `--force` that is on record. That outlasts its drain, so it counts
+/// only if it is the command's own, or was given while the command waited.
+struct Force {
+    is_recent: bool,
+}
+
+impl Force {
+    fn of(mode: DrainMode) -> Self {
+        Self { is_recent: mode == DrainMode::Force }
+    }
+
+    fn applies(&mut self, report: &Report, node: NodeId) -> bool {
+        let is_on_record = report.directory.as_ref().map(|it| it.safety.forced.contains(&node));
+        self.is_recent |= is_on_record == Some(false);
+        self.is_recent && is_on_record == Some(true)
+    }
+}
+
 fn drain(target: &Target, node: NodeId, mode: DrainMode) -> Result<()> {
     target.connect()?.drain(node, mode)?;
+    let mut force = Force::of(mode);
     let stand_ins = target.stand_ins()?;
     let style = ProgressStyle::with_template("draining {bar:30} {percent:>3}% {msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
@@ -86,7 +105,8 @@ fn drain(target: &Target, node: NodeId, mode: DrainMode) -> Result<()> {
                 if exposed.is_some_and(|it| it < std::mem::replace(&mut last_exposed_bytes, it)) {
                     last_sign = Instant::now();
                 }
-                confirmed_progress(target, &report, node, last_held_bytes)?
+                let is_forced = force.applies(&report, node);
+                confirmed_progress(target, &report, (node, is_forced), last_held_bytes)?
             }
             Err(why) => Progress::Stuck(why.to_string()),
         };
@@ -128,7 +148,8 @@ fn drain(target: &Target, node: NodeId, mode: DrainMode) -> Result<()> {
 
 fn start(target: &Target, node: NodeId, mode: DrainMode) -> Result<()> {
     target.connect()?.drain(node, mode)?;
-    match confirmed_progress(target, &status::gather(target.stand_ins()?.as_ref())?, node, 0)? {
+    let report = status::gather(target.stand_ins()?.as_ref())?;
+    match confirmed_progress(target, &report, (node, mode == DrainMode::Force), 0)? {
         Progress::Done => println!("node {node} {DRAINED}"),
         Progress::Waiting { held_bytes: 0, .. } if mode == DrainMode::Prepare => {
             println!(
@@ -153,10 +174,10 @@ fn cancel(target: &Target, node: NodeId) -> Result<()> {
 fn confirmed_progress(
     target: &Target,
     report: &Report,
-    id: NodeId,
+    (id, is_forced): (NodeId, bool),
     last_held_bytes: u64,
 ) -> Result<Progress> {
-    let first = progress(report, id, last_held_bytes)?;
+    let first = progress(report, (id, is_forced), last_held_bytes)?;
     if !matches!(first, Progress::Done) {
         return Ok(first);
     }
@@ -164,17 +185,20 @@ fn confirmed_progress(
     let process = |report: &Report| report.node(id).filter(|node| node.has_joined())?.pid;
     let second = process(report).and_then(|pid| look().ok().filter(|it| process(it) == Some(pid)));
     let ask_again = || {
-        let is_forced = report.directory.as_ref().is_some_and(|it| it.safety.forced.contains(&id));
         target.connect()?.drain(id, if is_forced { DrainMode::Force } else { DrainMode::Wait })?;
         look()
     };
     match second.map_or_else(ask_again, Ok) {
-        Ok(report) => progress(&report, id, last_held_bytes),
+        Ok(report) => progress(&report, (id, is_forced), last_held_bytes),
         Err(why) => Ok(Progress::Stuck(why.to_string())),
     }
 }
 
-fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progress> {
+fn progress(
+    report: &Report,
+    (id, is_forced): (NodeId, bool),
+    last_held_bytes: u64,
+) -> Result<Progress> {
     let Some(directory) = &report.directory else {
         return Ok(Progress::Stuck(report.problems.join("; ")));
     };
@@ -182,9 +206,9 @@ fn progress(report: &Report, id: NodeId, last_held_bytes: u64) -> Result<Progres
         report.node(id).with_context(|| format!("there is no node {id}; see `saltpan status`"))?;
     let held_bytes = directory.held_bytes.get(&id).copied().unwrap_or(0);
     // A node that is drained still lets reads begin.
-    let has_readers = !directory.safety.forced.contains(&id) && !node.dependants.is_empty();
-    let wait =
-        directory.safety.drains.get(&id).copied().or(has_readers.then_some(DrainWait::Programs));
+    let for_readers = (!is_forced && !node.dependants.is_empty()).then_some(DrainWait::Programs);
+    let is_over = is_forced && node.state == NodeState::Drained;
+    let wait = directory.safety.drains.get(&id).copied().filter(|_| !is_over).or(for_readers);
     let has_moved = held_bytes < last_held_bytes;
     let (what, is_progress) = match (node.state, wait) {
         (NodeState::Up, _) => {
@@ -259,7 +283,7 @@ mod tests {
         directory.safety.drains.insert(NodeId(0), DrainWait::Data);
         let directory = Ok(directory);
         let report = Report::new(PoolStatus { directory, nodes: nodes.collect() }, []);
-        progress(&report, NodeId(0), last_held_bytes)
+        progress(&report, (NodeId(0), false), last_held_bytes)
     }
 
     fn is_stuck(others_up: u32, capacity_bytes: u64, last_held_bytes: u64) -> bool {

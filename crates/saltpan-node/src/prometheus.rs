@@ -31,6 +31,7 @@ pub struct Sources {
     pub metrics: Metrics,
     pub control: Control,
     pub store: ShardStore,
+    pub node: saltpan_proto::NodeId,
     pub is_directory_only: bool,
 }
 
@@ -103,7 +104,10 @@ impl Sources {
         let mut metrics = self.metrics.read();
         metrics.remove("wear_since_s");
         metrics.insert("flash_used_bytes".into(), self.store.used_bytes());
-        let capacity_bytes = if self.is_directory_only { 0 } else { self.store.capacity_bytes() };
+        let state = self.control.last_membership().members.get(&self.node).map(|it| it.state);
+        let is_leaving = matches!(state, Some(NodeState::Draining | NodeState::Drained));
+        let capacity_bytes =
+            if self.is_directory_only || is_leaving { 0 } else { self.store.capacity_bytes() };
         metrics.insert("flash_capacity_bytes".into(), capacity_bytes);
         // Prometheus sees no increase in a series that first appears with its first event.
         for name in ["damaged_shards", "flash_files_lost", "flash_read_errors"] {

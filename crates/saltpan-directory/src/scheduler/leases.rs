@@ -253,7 +253,7 @@ impl Leases {
     ) -> Option<DrainWait> {
         let (asked_at, mode) = (record.drain?, directory.membership().drain_mode(node));
         if directory.nodes.is_kept_out(node) {
-            return self.wait_for_readers(now, node, record).filter(|_| mode == DrainMode::Wait);
+            return self.wait_for_readers(now, node, record, mode);
         }
         let (is_needed, may_be_needed, is_busy, holds_kept_writes);
         if let Some(lease) = self.leases.get(&node) {
@@ -299,6 +299,7 @@ impl Leases {
         now: Duration,
         node: NodeId,
         record: &NodeRecord,
+        mode: DrainMode,
     ) -> Option<DrainWait> {
         let may_be_needed = match (self.leases.get(&node), self.last_words.get(&node)) {
             (Some(NodeReport { report: Some(report), .. }), _) if report.has_dependants => {
@@ -307,7 +308,10 @@ impl Leases {
             (Some(lease), _) => lease.report.as_ref().is_none_or(|it| it.programs.are_awaited),
             (None, Some(last)) => last.was_drained && now < last.programs_return_by,
             (None, None) => {
-                !self.exits.contains_key(&node) && record.lapse.is_some_and(|it| it.keeps_versions)
+                // These may be the programs that a forced drain has given up.
+                mode == DrainMode::Wait
+                    && !self.exits.contains_key(&node)
+                    && record.lapse.is_some_and(|it| it.keeps_versions)
             }
         };
         may_be_needed.then_some(DrainWait::AbsentPrograms)
