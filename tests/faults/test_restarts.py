@@ -407,13 +407,15 @@ def test_a_begin_waits_for_its_node_but_an_account_a_timeout_and_ctrl_c_do_not(f
 
 
 @pytest.mark.slow
-def test_by_default_a_node_is_waited_for_one_minute(five):
+def test_by_default_a_node_is_waited_for_one_minute(start_pool):
+    five = start_pool(5)
     array = five.connect(NODE).create("a", 96 * MIB, "u1")
     five.connect(0).open("a")[:] = noise(7, 96 * MIB)
     program = five.start(NODE, _READER)
     program.hear()
     began = time.monotonic()
     five.kill(NODE)
+    five.connect(0).open("a")[:] = 0
     program.tell()
     with pytest.raises(subprocess.TimeoutExpired):
         program.wait(began + 55 - time.monotonic())
@@ -421,6 +423,7 @@ def test_by_default_a_node_is_waited_for_one_minute(five):
         array[0]
     assert 60 <= time.monotonic() - began < 90
     assert_dies_loudly(program, "is gone")
+    wait_until(lambda: five.total("flash_used_bytes") < MIB, "its version to be collected")
 
 
 def test_a_bad_wait_is_refused(five, monkeypatch):

@@ -72,6 +72,7 @@ class Cluster:
         self.dir = dir
         self.nodes = range(size)
         self.network = net
+        self.has_spoiler = True  # Whether nodes start with spoiler.c, which kills one at an `exec`.
         self.cache_read_bytes = 0  # The most that the running nodes had read of cached shards.
         self.command = (
             command or shutil.which("saltpan", path=Path(sys.executable).parent) or "saltpan"
@@ -168,11 +169,9 @@ class Cluster:
             "--pdeathsig=KILL",
             *(self.network.entering(node) if self.network else []),
         ]
-        command += [
-            "env",
-            f"LD_PRELOAD={self.dir / 'spoiler.so'}",
-            f"SPOILER={self._knobs(node)}",
-        ]
+        if self.has_spoiler:
+            command += ["env", f"LD_PRELOAD={self.dir / 'spoiler.so'}"]
+            command += [f"SPOILER={self._knobs(node)}"]
         command += [self.command, "node", "--config", config]
         with (self.dir / "log" / log_name).open("a") as log:
             return subprocess.Popen(command, stdout=log, stderr=log)

@@ -160,7 +160,7 @@ class Client:
                     if is_all or intent == "append":
                         box = whole(h.family, rows)
                     elif rows < extent(box)[0]:  # The array has been shortened.
-                        if intent == "update":
+                        if intent != "read":
                             past_end = [h.key, h.array.name, box[0], rows]
                             note(past_ends=[*op.get("past_ends", ()), past_end])
                         box = [[box[0][0], box[0][0] + rows * box[0][2], box[0][2]], *box[1:]]

@@ -71,7 +71,7 @@ def test_prefetch_does_not_collapse_over_thirty_sweeps(start_pool, times_memory)
     assert stand_ins.total("prefetch_wasted_blocks") <= stand_ins.total("prefetched_blocks") / 100
     # Nothing can foresee the first block, which may be all that is missing of an array that fits.
     fetched = sum(map(flash_bytes, sweeps))
-    assert fetched - stand_ins.total("prefetched_blocks") * MIB <= max(MIB, 0.2 * fetched)
+    assert fetched <= MIB or stand_ins.total("prefetched_blocks") * MIB >= 0.8 * fetched
     assert stand_ins.total("oom_kills") == 0
 
 

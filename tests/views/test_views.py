@@ -261,7 +261,7 @@ def test_a_view_outlasts_a_crowd_of_threads_that_all_finish_together(stand_ins, 
 
 def test_patches_of_a_view_that_fits_soon_take_no_faults(start_pool, unprivileged):
     # What fits depends on how much of the node's memory is free, so the pool is its own.
-    pool = (stand_ins := start_pool(3)).connect()
+    pool = (stand_ins := start_pool(8)).connect()
     values = np.arange(12 << 20, dtype="u4").reshape(12, 1024, 1024)
     pool.create("a", values.shape, "u4", mode=0o644)[:] = values
     code = """

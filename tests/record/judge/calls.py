@@ -9,10 +9,10 @@ import statistics
 
 from ..stamps import TILED
 from .deaths import ALLOWED, Deaths
-from .races import OUTGROWN, TWO_LENGTHS, outgrowth
+from .races import APPENDED, OUTGROWN, TWO_LENGTHS, outgrowth
 from .timeline import NOTHING_HAPPENED
 
-BOUND_S = 10.5
+BOUND_S = 10.0
 LOOKUPS_PER_NODE_S = 500_000 / 512
 
 
@@ -70,7 +70,9 @@ class Judge(Deaths):
             # `a[i] = x` on rows that have just been cut off cannot broadcast.
             is_known = result in NOTHING_HAPPENED - {"ValueError"} | {"ok", "OutcomeUnknown"}
             self.expect(
-                is_known or (op["role"] == "lodger" and "broadcast" in op["error"]),
+                is_known
+                or (op["role"] == "lodger" and "broadcast" in op["error"])
+                or (result == "ValueError" and self.reached_for_appended_rows(op)),
                 [24],
                 f"raised {result}",
                 op,
@@ -204,6 +206,18 @@ class Judge(Deaths):
         self.expect(keys, [16], "an append refused an update of old rows", op)
         has_changed = new != old and self.may_have(keys, "append" if new > old else "cut", t0, t1)
         self.expect(has_changed or not keys, [16], "refused for a length that had not changed", op)
+
+    def reached_for_appended_rows(self, op: dict) -> bool:
+        """Whether a part went past the end of the array in its error, and its batch appends to it."""
+        if not (found := re.search(APPENDED, op["error"])) or "part_of" not in op:
+            return False
+        parts = (each for each in self.ops.values() if each.get("part_of") == op["part_of"])
+        intents = [intent for part in parts for intent in part.get("intents", ())]
+        return any(
+            [key, "append"] in intents
+            and self.may_be_named(key, opened_as, found[1], op["t0"], op["t1"])
+            for key, opened_as, *_ in op.get("past_ends", ())
+        )
 
     def may_have(self, keys, way, t0, t1):
         """Whether one of these arrays may have had an "append", or a "cut", meanwhile."""

@@ -6,6 +6,7 @@ import re
 from .contents import Contents
 
 OUTGROWN = "now means other rows"
+APPENDED = 'this batch has appended to array "(.*)", and a part'
 TWO_LENGTHS = 'array "(.*)" had another length for one part than for another'
 
 

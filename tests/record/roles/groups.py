@@ -48,6 +48,8 @@ class Groups(Trials):
         self.top = top = f"{GARDEN}/{self.life}"
         self.saved: dict[str, tuple[Tree, dict[str, int]]] = {}
         self.last_modes: dict[int, int] = {}
+        self.heirs: dict[int, int] = {}  # By id, the restored array that took an array's place.
+        self.restoring: list[tuple[str, int | None, int]] = []  # A name, its id and its saved id.
         self.persist("make", lambda pool: pool.create_group(top, exist_ok=True))
         tree = self.persist("survey", self.look)
         while self.running(0.1):
@@ -69,7 +71,18 @@ class Groups(Trials):
             self.last_modes |= {id: tree[name]["mode"] for name, id in self.ids.items()}
             self.group_modes = {each.id: each.mode for each in fixed.groups.values()}
             self.ids |= {name: each.id for name, each in fixed.groups.items()}
+        restored = [each for each in self.restoring if self.ids.get(each[0]) != each[1]]
+        self.heirs |= {was: self.ids[name] for name, was, _ in restored if was is not None}
+        for name, _, saved in restored:
+            if (last := self.last_heir(saved)) not in self.ids.values():
+                self.heirs[last] = self.ids[name]
+        self.restoring = []
         return tree
+
+    def last_heir(self, id: int) -> int:
+        while id in self.heirs:
+            id = self.heirs[id]
+        return id
 
     def plan(self, tree: Tree, mark: int) -> Step:
         """Changes `tree` as the documents say that the step will."""
@@ -131,15 +144,19 @@ class Groups(Trials):
     def restore(self, tree: Tree) -> Step:
         """What exists keeps its permissions, what is newer stays, and no outer group changes.
 
-        The rest gets its saved mode, less what has since been taken from the original.
+        The rest gets its saved mode, less what has since been taken from the original. No array
+        has a reader who may not read the original now, or the array that has taken its place.
         """
         from saltpan.housekeeping import restore_snapshot
 
         saved, ids = self.saved[label := self.draw.choice([*self.saved])]
         name = self.draw.choice([each for each in saved if parent(each) in (*tree, GARDEN)])
         for each, node in under(saved, name).items():
-            left = (self.last_modes | self.group_modes).get(ids[each], node["mode"])
+            left = (self.last_modes | self.group_modes).get(self.last_heir(ids[each]), node["mode"])
             mode = tree[each]["mode"] if each in tree else node["mode"] & left
+            if "value" in node:
+                mode &= left
+                self.restoring.append((each, self.ids.get(each), ids[each]))
             tree[each] = copy.deepcopy(node) | {"mode": mode}
         return "restore", lambda pool: restore_snapshot(pool, label, name)
 
