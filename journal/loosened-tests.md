@@ -358,3 +358,23 @@ Each verdict is that of a model which did not write the change, mostly from read
 | The test of USR8 in `shares.rs` | It expects a wait before `NoSpace` (QRM1). | As strict on the quota |
 | `test_as_many_views_as_fitted_come_back` | It is expected to fail if the kernel kills a program, which is what remains of VW3. | Weaker: it would not notice more such kills. It now checks the survivors too. |
 | "mapped file" in `test_variables.py` | Its file is made in `repeatable()`, or the new check of files refuses it first. | As strict |
+
+## Changes in 0.3 that had not been checked
+
+A model that made none of them read each, and put back what it could.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `tests.history.wide` | Waited until every stripe was 12+3 | **Restored.** It hid KN8. |
+| `tests.history.upgrade` | Deleted | **Restored.** [Its failure was its own](unexplained-failures.md#the-record-of-an-upgrade). |
+| The record's judge | Allowed 10.5 s for 10 | **Now 10 s.** |
+| `prefetch_does_not_collapse_over_thirty_sweeps` | Forgave one block | **Restored.** It passed six runs of six, at a load of 70 to 280. |
+| `patches_of_a_view_that_fits_*` | Three nodes, not eight, in a pool of its own | **Eight again**, with the same six runs. The pool stays its own, since other tests' memory decides what fits. |
+| The one-minute wait for a node | Did not check that the version is collected | **Restored.** |
+| The history checker's drains | Forced | Kept. Its programs never leave, so a plain drain rightly waits for them. |
+| The retired nodes' test | Tries four seeds | As strict: every seed up to the first with lost bytes must pass. |
+| Rotten copies; the tests of tiers | One sweep; they wait for the governor | As strict: the assertions are the same, and the set-up no longer races. |
+| `ranks_that_end_together_share_an_extent_*` | At most two extents, not exactly two | Kept. It still demands one pack, and the second extent is a refused rank's. |
+| The tree's model | Skips the top of a subtree that is unchanged below | Kept. The top is compared where it is reported as unchanged itself. |
+
+Still loose: most fault tests run with `SALTPAN_RESTART_WAIT=0`, though the checkers do not; the five-node model check is not in CI; and the judge takes any committed write for the cause of a release.

@@ -208,7 +208,7 @@ class Judge(Deaths):
         self.expect(has_changed or not keys, [16], "refused for a length that had not changed", op)
 
     def reached_for_appended_rows(self, op: dict) -> bool:
-        """Whether a part went past the end of the array in its error, and its batch appends to it."""
+        """Whether a part went past the end of the error's array, to which its batch appends."""
         if not (found := re.search(APPENDED, op["error"])) or "part_of" not in op:
             return False
         parts = (each for each in self.ops.values() if each.get("part_of") == op["part_of"])

@@ -1,0 +1,45 @@
+# Failures that had no known cause
+
+A developer (a model) ran each recorded seed again at `406616a7`, on 32 cores at a load of 20 to 280. A seed does not fix the timing, so a run that passes does not show what went wrong before.
+
+| Id | The failure | What was found |
+|---|---|---|
+| KN30 | Nodes of 0.2 did not exit with 0, and the record of an upgrade had many wrong reads. | **Explained: the checker's fault.** See below. |
+| KN31 | One violation of *Visible*, by 1 ms, on eight machines | Not tried: it needs separate machines. [That record had eight clocks](one-clock-for-a-record.md). The three histories below, by one clock, had none. |
+| KN32 | No full protection 120 s after a triple wipe | It fits [KN8](bug-KN8-healthy-before-the-third-parity.md), which lost bytes with the same seed. Seeds 10015 and 10025 now pass 21 blows, each as soon as the pool was `healthy`. |
+| KN33 | A stall of 24 s with 256 ranks | Not repeated. Seed 9007's longest stall was 1.7 s. Its longest read on an unharmed node was 14 s, and why is not known. |
+| KN34 | An empty node still draining after 150 s | Not repeated, in two runs of seed 8103. |
+| KN35 | A change of shape at 32,768 ranks took 28 s | Not tried. |
+| KN36 | A cycle of locks gave `Unavailable` | Not repeated with seed 4801. Its options were not recorded, so this run had the defaults. |
+| KN37 | An untraced SIGBUS in seed 10601 | **That seed had one again, and the judge traced it to K20**: the directory was full, and the leader gave up a paused node's versions. The first death's record is gone, and so is that of the test of old views. |
+| KN38 | A small user got `NoSpace` after two hung disks | Not repeated with seed 9815. |
+| KN39 | With two nodes killed, 0.3 took 1.55 times as long as 0.2 | Not tried. |
+| KN40 | Four older stalls | Not tried. |
+
+## The record of an upgrade
+
+Seed 10024 failed in the same way at once: all seven nodes of 0.2 died of SIGSYS as they stopped. The checker preloads `spoiler.c`, whose seccomp filter traps disk calls.
+A node of 0.2 writes its checkpoint after an `exec`. The filter outlives that, and its handler does not. So that step now runs without the spoiler.
+
+The wrong reads came from the run's early end. Only the audit asks how commits in doubt ended, and the checker takes an unanswered one for refused.
+With the audit's answers deleted, a record that passes gives 2,189 violations of the same five kinds. That would also explain the [record that was cut short](testers.md) at `c0e21580`.
+
+| From | Commits | Violations |
+|---|--:|---|
+| `1b35f8d7`, through 0.2 | 7,698 | None |
+| `bfc7fe74` | 12,422 | None |
+
+One run before the first of those stopped at the documented refusal of a node that had stopped amid changes. The checker now gives each node the others' checkpoints, as that message says.
+
+## The record checker had fallen behind
+
+CI runs only some of its roles. With all of them, it objected to three things that fixes had changed on purpose, and its raw greeting had the old protocol.
+
+| It objected to | Since | Its rule now |
+|---|---|---|
+| A `write` past the end that an append refused | [LED2](bug-LED2-write-beside-an-append.md) | That of an `update` |
+| A part's `ValueError` for rows that its batch appends | RCD3 | Allowed only if that part went past that array's end, and its batch appends to it |
+| A restored array that was closed as its source is | USR2 | The model follows each array's heirs |
+
+One restore of 248 still differed from that model, on the closed side: 600 for 644. The array had been moved, restored beside itself, deleted and restored again, and the first copy had then been closed and deleted.
+The pool seems to keep that copy as the original's heir. The model was not changed to allow it.
