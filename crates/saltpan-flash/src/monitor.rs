@@ -18,6 +18,7 @@ use crate::slab::{SlabId, SlotId};
 use crate::{recover, rewriter};
 
 const TICK: Duration = Duration::from_millis(500);
+const READ_EVERY_TICKS: u64 = 10;
 const SLABS_AT_ONCE: usize = 4;
 const SAMPLED_SHARDS: usize = 4;
 /// A drive that takes this long for a probe has failed. Until then, its whole node counts as slow.
@@ -118,14 +119,18 @@ async fn close_lost_slabs(shared: &Shared, drive: DriveId) {
 }
 
 /// A drive that is slow or failing is sent no work, so the store must give it some to see it recover.
+/// Nor is one in an idle pool, so it is read now and then to see it die.
 pub async fn watch_drive(shared: Weak<Shared>, id: DriveId) {
-    loop {
+    for tick in 1u64.. {
         tokio::time::sleep(TICK).await;
         let Some(shared) = shared.upgrade() else { return };
         let drive = shared.drive(id);
         let is_working = shared.catalog.lock().drives.health(id) == Health::Working;
         let is_avoided = shared.is_avoided.load(Ordering::Relaxed);
-        if is_working && !is_avoided && drive.queue.latency() < SLOW_FLASH_LATENCY {
+        let seems_sound = is_working && !is_avoided && drive.queue.latency() < SLOW_FLASH_LATENCY;
+        if seems_sound
+            && (!tick.is_multiple_of(READ_EVERY_TICKS) || gives_a_page(&shared, id).await)
+        {
             continue;
         }
         let started = shared.host.now();
@@ -146,6 +151,15 @@ pub async fn watch_drive(shared: Weak<Shared>, id: DriveId) {
             catalog.quarantine_drive(id, now);
         }
     }
+}
+
+/// Whether the first page of one of a drive's slabs can be read, if it has any. Unlike a probe, this causes no wear.
+async fn gives_a_page(shared: &Shared, drive: DriveId) -> bool {
+    let file = (shared.catalog.lock().slabs.iter())
+        .find(|(id, slab)| id.set.drive == drive && !slab.is_lost && !slab.table.is_unused())
+        .map(|(_, slab)| slab.file.clone());
+    let Some(file) = file else { return true };
+    matches!(tokio::time::timeout(IO_ERROR_GRACE, file.ping()).await, Ok(Ok(())))
 }
 
 /// The shards of a failed drive stay on it if the store has no other. They count as copies for as long

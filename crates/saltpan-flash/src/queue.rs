@@ -136,6 +136,10 @@ impl File for QueuedFile {
         self.queue.run(Operation::Read, len, self.file.read_at(offset, len)).await
     }
 
+    async fn ping(&self) -> io::Result<()> {
+        self.file.ping().await
+    }
+
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()> {
         let len = parts.iter().map(Bytes::len).sum();
         self.queue.run(Operation::Write, len, self.file.write_at(offset, parts)).await

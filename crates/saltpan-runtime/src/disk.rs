@@ -53,6 +53,10 @@ impl Tampering {
 pub trait File: Send + Sync + 'static {
     /// Reads `len` bytes, or fewer at the end of the file.
     async fn read_at(&self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// Reads the first page, only to see that the drive answers. That does not count as traffic.
+    async fn ping(&self) -> io::Result<()> {
+        self.read_at(0, 1).await.map(drop)
+    }
     /// Writes `parts` one after another, each padded with zeros to whole pages. Parts that are
     /// page-aligned in memory, as a frozen [`Buffer`](crate::Buffer) is, are not copied.
     async fn write_at(&self, offset: u64, parts: Vec<Bytes>) -> io::Result<()>;

@@ -122,3 +122,23 @@ fn the_scrub_of_a_sound_drive_goes_on_beside_a_hung_one() {
         assert!(total(&nodes[2..], "scrub_passes") > passes);
     });
 }
+
+#[test]
+fn a_drive_that_dies_in_an_idle_pool_is_repaired() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, |it| it).await;
+        create(&nodes[7].engine, SLABS * SLAB_BYTES).await;
+        fill(&nodes[7].engine).await.unwrap();
+        let extent = nodes[7].store.keys()[0].name.extent;
+        let (fellows, others): (Vec<_>, Vec<_>) =
+            nodes[..7].iter().partition(|it| !it.store.keys_of(extent..=extent).is_empty());
+        sleep(Duration::from_secs(90)).await;
+        set_dead(&pool, 7, true);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(total(&nodes, "flash_drives_failed"), 1);
+        sleep(Duration::from_secs(35)).await;
+        fellows[..2].iter().for_each(|node| node.host.kill());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(is_whole(&others[0].engine).await, Ok(true));
+    });
+}
