@@ -2,7 +2,7 @@
 
 A view's pages are filled when the program touches them. A system call that meets an unfilled page
 works if the program runs under `saltpan exec`, or if the operator allows kernel faults. Otherwise
-it fails with EFAULT, unless the bytes are pinned.
+the usual reads, writes, sends and receives work, and the rest fail with EFAULT unless it is pinned.
 """
 
 import contextlib

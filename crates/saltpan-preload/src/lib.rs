@@ -51,7 +51,7 @@ pub static INTERFACE: Interface = Interface {
 extern "C" fn connect(client: Client) {
     if client::remember(client) {
         stdio::install();
-        syscalls::wrap_reads();
+        syscalls::wrap_transfers();
         advice::wrap_protection();
     }
     mpi::rebind();

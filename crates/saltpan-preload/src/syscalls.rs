@@ -1,6 +1,6 @@
 //! `read`, `write` and their relatives.
 
-use std::ffi::{c_int, c_uint, c_void};
+use std::ffi::{CStr, c_int, c_uint, c_void};
 
 use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 
@@ -11,12 +11,28 @@ use crate::{bounce, client, layers, next, spans, writeback};
 
 type Buffer = *mut c_void;
 
-/// Leads the program's reads to the wrappers, if this library was loaded late. A read that meets a
-/// missing page is cut short as at the end of a file, and Fortran takes such a record for a whole one.
-pub fn wrap_reads() {
+const WRITES: [&CStr; 8] = [
+    c"write",
+    c"pwrite",
+    c"pwrite64",
+    c"writev",
+    c"pwritev",
+    c"pwritev64",
+    c"pwritev2",
+    c"pwritev64v2",
+];
+const SOCKET_CALLS: [&CStr; 7] =
+    [c"recv", c"recvfrom", c"recvmsg", c"recvmmsg", c"send", c"sendto", c"sendmsg"];
+
+/// Leads the program's reads, writes and socket calls to the wrappers, if this library was loaded late.
+///
+/// A read that meets a missing page is cut short as at the end of a file, and Fortran takes such a
+/// record for a whole one. The others fail, which Dask takes for a lost peer or a full disk.
+pub fn wrap_transfers() {
     if !client::is_preloaded() {
         layers::wrap_reads();
-        next::wrap_direct_calls(&layers::READS.each_ref().map(|call| call.name));
+        let reads = layers::READS.each_ref().map(|call| call.name);
+        next::wrap_direct_calls(&[&reads[..], &WRITES, &SOCKET_CALLS].concat());
     }
 }
 
