@@ -17,6 +17,7 @@ Begun = TypeVar("Begun")
 
 _HOLD_THREAD_S = 1
 _TRIES = 3
+_first_try = threading.local()
 UNFINISHED = ("waiting", "queued", "no-worker", "processing")
 _HANDLERS: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary()
 """Those that each worker has given its scheduler."""
@@ -203,10 +204,19 @@ def without_holding_a_thread(
     """
     if current_worker() is None or (timeout is not None and timeout <= _HOLD_THREAD_S):
         return begin(timeout)
-    with contextlib.suppress(Unavailable):
-        return begin(_HOLD_THREAD_S)
+    try:
+        _first_try.is_on = True
+        with contextlib.suppress(Unavailable):
+            return begin(_HOLD_THREAD_S)
+    finally:
+        _first_try.is_on = False
     _secede()
     return begin(None if timeout is None else timeout - _HOLD_THREAD_S)
+
+
+def is_on_first_try() -> bool:
+    """Whether this thread's begin will be made again if it fails, with its whole timeout."""
+    return getattr(_first_try, "is_on", False)
 
 
 def once_a_batch_is_free(begin: Callable[[], Begun]) -> Begun:

@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Future
 from typing import Any, NamedTuple
 
@@ -50,6 +50,15 @@ class Route(NamedTuple):
             return seconds if self.pool in (None, pool) else None
         return None
 
+    def silent_peers(self) -> set[int] | None:
+        """The nodes in service that do not answer it, if it answers itself."""
+        with contextlib.suppress(Error, ValueError):
+            return {*_native.silent_peers(self.dir, self.node, _SILENT_S)}
+        return None
+
+
+_Decision = Callable[[Any, Route], float | None]
+
 
 class _Thread(threading.local):
     route: Route | None = None
@@ -60,7 +69,7 @@ _thread = _Thread()
 _routes: dict[str, Route] = {}
 """The latest that this process has taken to each pool."""
 _leaving: weakref.WeakSet[Any] = weakref.WeakSet()
-_reviews: weakref.WeakKeyDictionary[Any, dict[Route, Future[float | None]]] = (
+_reviews: weakref.WeakKeyDictionary[Any, dict[tuple[Route, _Decision], Future[float | None]]] = (
     weakref.WeakKeyDictionary()
 )
 """Each worker's latest, which its tasks share."""
@@ -131,14 +140,17 @@ def _on_trouble(error: Exception | None) -> None:
             )
         _review(worker, _thread.route)
     elif isinstance(error, _OF_A_NODE) and error.reason is None:
-        _in_service_since(worker, error)
+        is_served = _in_service_since(worker, error) is not None
+        # This has the node call every other, which is too much for each wait for a lock.
+        if is_served and not _dask.is_on_first_try():
+            _review(worker, _thread.route, _leave_if_partly_cut_off).result()
 
 
 def _in_service_since(worker: Any, error: Error) -> float | None:
     """Waits for the review of an error. Gives when the node entered service, if it serves."""
     if error not in _reviewed and _thread.route is not None:
         # One that is under way may have had its answer before the fault.
-        if under_way := _reviews.get(worker, {}).get(_thread.route):
+        if under_way := _reviews.get(worker, {}).get((_thread.route, _stay_or_leave)):
             was_over = under_way.done()
             if under_way.result() is None and not was_over:
                 return _reviewed.setdefault(error, None)
@@ -146,22 +158,24 @@ def _in_service_since(worker: Any, error: Error) -> float | None:
     return _reviewed.get(error)
 
 
-def _review(worker: Any, route: Route) -> Future[float | None]:
+def _review(worker: Any, route: Route, decide: _Decision | None = None) -> Future[float | None]:
     """Starts one in the background, unless one is under way."""
+    decide = decide or _stay_or_leave
+    key = route, decide
 
     def run() -> None:
         try:
-            review.set_result(_stay_or_leave(worker, route))
+            review.set_result(decide(worker, route))
         except BaseException:
             review.set_result(None)
             raise
 
     with _starting:
         latest = _reviews.setdefault(worker, {})
-        if route not in latest or latest[route].done():
-            review = latest[route] = Future()
+        if key not in latest or latest[key].done():
+            review = latest[key] = Future()
             threading.Thread(target=run, name="saltpan-failover", daemon=True).start()
-        return latest[route]
+        return latest[key]
 
 
 def _stay_or_leave(worker: Any, route: Route) -> float | None:
@@ -173,18 +187,36 @@ def _stay_or_leave(worker: Any, route: Route) -> float | None:
         time.sleep(max(started + _RESTART_WAIT_S - time.monotonic(), 0))
         # If nodes have come back meanwhile, two workers could each leave on the other's word.
         if (served_s := route.served_s()) is None and has_heir:
-            _leaving.add(worker)
-            print("saltpan: closing this Dask worker, whose node does not serve", file=sys.stderr)
-            _dask.in_loop(worker, _leave)
+            _close(worker, "does not serve")
     return None if served_s is None else time.monotonic() - served_s
 
 
-async def _has_heir(worker: Any, route: Route) -> bool:
-    """Whether another worker is served. The first to say so is enough."""
+def _leave_if_partly_cut_off(worker: Any, route: Route) -> None:
+    """A node keeps its lease while it reaches the leader, even if it cannot reach the holders."""
+    if _dask.is_closing(worker) or not (silent := route.silent_peers()):
+        return
+    has_heir = _dask.in_loop(worker, _has_heir, route, len(silent))
+    # A node that has just died is silent to all, but stops counting once it is known to be down.
+    if has_heir and silent <= (route.silent_peers() or set()):
+        _close(worker, f"cannot reach nodes {sorted(silent)}")
+
+
+def _close(worker: Any, why: str) -> None:
+    _leaving.add(worker)
+    print(f"saltpan: closing this Dask worker, whose node {why}", file=sys.stderr)
+    _dask.in_loop(worker, _leave)
+
+
+async def _has_heir(worker: Any, route: Route, silent: int | None = None) -> bool:
+    """Whether another worker is served, by a node with fewer `silent` peers if that is given.
+
+    The first to say so is enough.
+    """
     import asyncio
 
     async def ask(address: str) -> bool:
-        call = {"op": "run", "function": pickle.dumps(_is_served), "args": pickle.dumps((route,))}
+        arguments = pickle.dumps((route, silent))
+        call = {"op": "run", "function": pickle.dumps(_is_served), "args": arguments}
         with contextlib.suppress(OSError):
             answers = await worker.scheduler.broadcast(
                 msg=call, workers=[address], on_error="ignore"
@@ -202,10 +234,14 @@ async def _has_heir(worker: Any, route: Route) -> bool:
     return False
 
 
-async def _is_served(route: Route, dask_worker: Any) -> bool:
+async def _is_served(route: Route, silent: int | None, dask_worker: Any) -> bool:
     import asyncio
 
     own = _routes.get(route.pool or "", route)
+    if silent is not None:
+        peers = await asyncio.to_thread(own.silent_peers)
+        if peers is None or len(peers) >= silent:
+            return False
     return await asyncio.to_thread(own.served_s) is not None and dask_worker not in _leaving
 
 

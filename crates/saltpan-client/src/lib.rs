@@ -84,7 +84,7 @@ pub use saltpan_proto::{
     Edit, Error, Expected, GroupInfo, Index, Intent, NodeId, Opened, Outcome, PinnedArray, PoolId,
     Reach, Reason, Result, Revision, Selection, SnapshotSummary, TxnId, Version,
 };
-pub use service::check_service;
+pub use service::{check_service, silent_peers};
 pub use transaction::Transaction;
 pub use trap::{
     SYSTEM_CALL_ADVICE, commit_limit, fault_mechanism, has_kernel_faults, has_ordinary_spills,

@@ -19,6 +19,28 @@ pub fn check_service(
     node: Option<NodeId>,
     within: Duration,
 ) -> Result<(PoolId, Duration)> {
+    let (pool, reply) = ask(dir, node, Call::CheckService, within)?;
+    let served = unpack!(reply, Reply::InService { for_ms } => Duration::from_millis(for_ms))?;
+    Ok((pool, served))
+}
+
+/// The members that are in service, and yet do not answer that node. It calls every one of them.
+pub fn silent_peers(
+    dir: Option<&Path>,
+    node: Option<NodeId>,
+    within: Duration,
+) -> Result<Vec<NodeId>> {
+    let (_, reply) = ask(dir, node, Call::Status, within)?;
+    let nodes = unpack!(reply, Reply::Status(status) => status.nodes)?;
+    Ok(nodes.iter().filter(|it| it.state.serves() && it.report.is_none()).map(|it| it.id).collect())
+}
+
+fn ask(
+    dir: Option<&Path>,
+    node: Option<NodeId>,
+    call: Call,
+    within: Duration,
+) -> Result<(PoolId, Reply)> {
     let sockets = dir.map_or_else(locate::from_environment, |dir| locate::in_pool(dir, node))?;
     let wait_limit = WaitLimit::interruptible(Some(within));
     let mut connected = Err(Error::Unavailable("no node to connect to".into()));
@@ -26,7 +48,5 @@ pub fn check_service(
         connected = connected.or_else(|_| Session::connect(socket, wait_limit));
     }
     let session = connected?;
-    let reply = session.link.call(Call::CheckService, wait_limit)?;
-    let served = unpack!(reply, Reply::InService { for_ms } => Duration::from_millis(for_ms))?;
-    Ok((session.link.peer.pool, served))
+    Ok((session.link.peer.pool, session.link.call(call, wait_limit)?))
 }

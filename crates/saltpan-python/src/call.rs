@@ -79,6 +79,20 @@ pub fn check_service(
         .map_err(|error| exception(py, error))
 }
 
+/// The members that are in service, and yet do not answer that node.
+#[pyfunction]
+pub fn silent_peers(
+    py: Python<'_>,
+    dir: Option<PathBuf>,
+    node: Option<u32>,
+    seconds: u64,
+) -> PyResult<Vec<u32>> {
+    let within = Duration::from_secs(seconds);
+    py.detach(|| saltpan_client::silent_peers(dir.as_deref(), node.map(NodeId), within))
+        .map(|peers| peers.iter().map(|it| it.0).collect())
+        .map_err(|error| exception(py, error))
+}
+
 /// Polled by the client while a call waits: runs Python's signal handlers, and reports a stall.
 pub fn interrupted() -> bool {
     // Cleared meanwhile, because a handler may itself call the pool.

@@ -59,6 +59,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(call::limit_restart_wait, module)?)?;
     module.add_function(wrap_pyfunction!(call::check_service, module)?)?;
     module.add_function(wrap_pyfunction!(call::watch_trouble, module)?)?;
+    module.add_function(wrap_pyfunction!(call::silent_peers, module)?)?;
     module.add_function(wrap_pyfunction!(check_not_staged, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
     module.add_function(wrap_pyfunction!(export::deflate, module)?)?;
