@@ -1,6 +1,7 @@
 """What a Dask task asks of its scheduler, and how it waits for locks."""
 
 import contextlib
+import functools
 import os
 import socket
 import sys
@@ -23,6 +24,8 @@ _HANDLERS: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary(
 """Those that each worker has given its scheduler."""
 _SCHEDULER_IDS: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 _GIVEN_UP = "this Dask worker has lost its scheduler, so its task has written no more"
+_starters: weakref.WeakKeyDictionary[threading.Thread, Any] = weakref.WeakKeyDictionary()
+"""The worker whose task started each thread."""
 _forking = threading.local()
 """Its `worker` was responsible for this thread when it last forked."""
 
@@ -257,12 +260,46 @@ def _responsible_worker() -> Any:
     """A thread does not know who started it. In a worker's own process, a running task may have."""
     if (worker := current_worker()) is not None or "distributed" not in sys.modules:
         return worker
+    if (starter := _starters.get(threading.current_thread())) and starter.active_threads:
+        return starter
     main = threading.main_thread().ident
     with contextlib.suppress(AttributeError):
         for worker in list(sys.modules["distributed"].Worker._instances):
             if worker.thread_id == main != threading.get_ident() and worker.active_threads:
                 return worker
     return _inherited_worker
+
+
+@functools.cache
+def _follow_threads() -> None:
+    """Python 3.11 has no hook for the start of a thread."""
+    usual = threading.Thread.start
+
+    @functools.wraps(usual)
+    def start(thread: threading.Thread) -> None:
+        with contextlib.suppress(TypeError):  # A subclass may have no hash.
+            if starter := current_worker() or _starters.get(threading.current_thread()):
+                _starters[thread] = starter
+        usual(thread)
+
+    threading.Thread.start = start  # type: ignore[method-assign, assignment]
+
+
+def follow_threads() -> None:
+    """Note which threads tasks start. In the client's own process, nothing else tells."""
+    if "distributed" in sys.modules:
+        _follow_threads()
+
+
+def is_in_a_scheduler() -> bool:
+    """Whether this is the event loop of a process that has a Dask scheduler."""
+    with contextlib.suppress(AttributeError, KeyError, RuntimeError):
+        loop = sys.modules["asyncio"].get_running_loop()
+        schedulers = list(sys.modules["distributed"].Scheduler._instances)
+        return any(
+            it.status.name == "running" and it.loop.asyncio_loop is loop for it in schedulers
+        )
+    return False
 
 
 def _note_worker() -> None:
@@ -294,3 +331,6 @@ def current_worker() -> Any:
     with contextlib.suppress(AttributeError, KeyError, ValueError):
         return sys.modules["distributed"].get_worker()
     return None
+
+
+follow_threads()

@@ -4,12 +4,14 @@ Whenever a task's call to the pool fails or stalls, its worker asks its node for
 gone, frozen, cut off or drained, and another worker's is not, the worker leaves its cluster. The
 call's error is raised only after that, so it reaches nobody, and Dask runs the task elsewhere.
 
-The last worker stays, and its tasks raise. With none left, the computation would wait for ever.
+The last worker stays, and its tasks wait for the node and then raise. With none left, the
+computation would wait for ever.
 """
 
 from __future__ import annotations
 
 import contextlib
+import os
 import pickle
 import random
 import sys
@@ -25,6 +27,7 @@ from saltpan.errors import Error, OutcomeUnknown, Refused, Unavailable
 
 _RESTART_WAIT_S = 2
 """How long a task waits for its node. After that it is quicker to run it on another."""
+_USUAL_RESTART_WAIT_S = 60
 _SILENT_S = 5
 """A node is asked twice, and has this long each time."""
 _ASKED_WORKERS = 32
@@ -98,11 +101,24 @@ def outliving_its_node() -> Iterator[None]:
         yield
     except _OF_A_NODE as error:
         since = _in_service_since(worker, error)
+        if since is None and error.reason is None:
+            since = _await_node(worker, started)
         if worker in _leaving or (since is not None and since > started):
             raise sys.modules["distributed"].Reschedule from error
         raise
     finally:
         _native.limit_restart_wait(limit_s)
+
+
+def _await_node(worker: Any, started: float) -> float | None:
+    """A worker that has stayed waits as any program does. Gives when its node entered service."""
+    wait_s = float(os.environ.get("SALTPAN_RESTART_WAIT") or _USUAL_RESTART_WAIT_S)
+    while _thread.route and time.monotonic() < started + wait_s:
+        if worker in _leaving or _dask.is_closing(worker):
+            break
+        if (since := _review(worker, _thread.route).result()) is not None:
+            return since
+    return None
 
 
 def watch_views(transaction: object) -> None:

@@ -3,7 +3,8 @@
 Dask runs a task again if its worker dies, if its result is lost, or for `retries=`. So before a
 task sends a commit that adds to what is stored, it leaves its id in the scheduler's record
 of the task. A later run asks the pool for the outcome, which also refuses a commit that is still on
-its way. The record goes with the task, so one that is submitted anew starts afresh.
+its way. The record goes with the task, so one that is submitted anew starts afresh. A subtask
+leaves the id with the tasks that handed it its pool, too.
 """
 
 import contextlib
@@ -31,7 +32,8 @@ def at_most_once(pool: Client, id: str | None, *, is_part: bool = False) -> Iter
         yield
         return
     own = (pool.id, id or "")
-    earlier = _dask.call_scheduler(_recorder(), runs=runs, commit=own, is_sent=True)
+    record = {"runs": runs, "submitters": pool._submitters, "commit": own}
+    earlier = _dask.call_scheduler(_recorder(), is_sent=True, **record)
     try:
         if any((is_part and (*it,) == own) or _may_be_made(pool, *it) for it in earlier):
             raise NotRepeatable(
@@ -44,7 +46,7 @@ def at_most_once(pool: Client, id: str | None, *, is_part: bool = False) -> Iter
     except Error as error:
         if not isinstance(error, OutcomeUnknown):
             with contextlib.suppress(Error):
-                _dask.call_scheduler(_recorder(), runs=runs, commit=own, is_sent=False)
+                _dask.call_scheduler(_recorder(), is_sent=False, **record)
         raise
     _last.noted = runs, batch
 
@@ -59,14 +61,18 @@ def _may_be_made(pool: Client, pool_id: str, id: str) -> bool:
 def _recorder() -> Callable[..., Any]:
     """A nested function is pickled whole, so the scheduler need not have saltpan."""
 
-    def record_commit(scheduler: Any, worker: str, runs: Any, commit: Any, is_sent: bool) -> Any:
+    def record_commit(
+        scheduler: Any, worker: str, runs: Any, submitters: Any, commit: Any, is_sent: bool
+    ) -> Any:
         if worker not in scheduler.workers:
             return None
         earlier = []
-        for key, run in runs:
+        for nth, (key, run) in enumerate((*runs, *submitters)):
             task = scheduler.tasks.get(key)
             # A task that was cancelled runs on, and its key may have been submitted anew.
-            if task is None or task.processing_on not in (None, scheduler.workers[worker]):
+            if task is None or (
+                nth < len(runs) and task.processing_on not in (None, scheduler.workers[worker])
+            ):
                 continue
             task.metadata = task.metadata or {}
             entries, entry = task.metadata.setdefault("saltpan", []), (run, *commit)

@@ -171,7 +171,8 @@ class Revision:
             raise ValueError("a length cannot be negative, or 2**63 or more")
         send = partial(self._send, cuts)
         if self.is_carried or not all(map(_is_hidden, self._edited_names(cuts))):
-            once = at_most_once(self._pool, self._carrier.id if self._carrier else None)
+            begun = self._carrier._begun if self._carrier else None
+            once = at_most_once(self._pool, begun[0] if begun else None)
             with self._gate(), contextlib.nullcontext() if self.is_repeat_harmless else once:
                 unless_given_up(self._pool, send, may_repeat=not self.is_carried)
         else:  # A write that was given up still clears its hidden arrays away.

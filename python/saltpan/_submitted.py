@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from saltpan._dask import UNFINISHED
+from saltpan._dask import UNFINISHED, running_tasks
 
 _POLL_S = 1
 
@@ -27,13 +27,21 @@ def call_on_failure(callback: Callable[[], None]) -> None:
     _add(_watch, callback)
 
 
-def _add(follow: Callable[..., Any], item: object) -> None:
-    """One `follow(client, items, states)` serves all the items of a graph."""
-    if "distributed" not in sys.modules:
-        return
-    frame: Any = sys._getframe()
+def submitting_tasks() -> list[tuple[Any, str]]:
+    """If a task is pickling a graph for its scheduler, the result of `running_tasks`."""
+    return running_tasks() if _sending_frame() else []
+
+
+def _sending_frame() -> Any:
+    frame: Any = sys._getframe() if "distributed" in sys.modules else None
     while frame and frame.f_code.co_qualname != "Client._graph_to_futures":
         frame = frame.f_back
+    return frame
+
+
+def _add(follow: Callable[..., Any], item: object) -> None:
+    """One `follow(client, items, states)` serves all the items of a graph."""
+    frame = _sending_frame()
     with contextlib.suppress(AttributeError, KeyError):
         names, key = frame.f_locals, f"saltpan{follow.__name__}"
         if key not in names:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import weakref
 from typing import Any, Self
 
 from saltpan import _native
@@ -12,6 +13,16 @@ from saltpan.errors import Unavailable
 from saltpan.transaction import CommitResult
 
 _OPENED_ONCE = "a batch is opened only once; use pool.batch() for another"
+
+_opened: weakref.WeakSet[Batch] = weakref.WeakSet()
+
+
+def _note_fork() -> None:
+    for batch in list(_opened):
+        batch._has_copies = True
+
+
+os.register_at_fork(before=_note_fork)
 
 
 class Batch(_native.Scope):
@@ -58,6 +69,11 @@ class Batch(_native.Scope):
     @property
     def id(self) -> str:
         """Its name, for its parts and for `Pool.outcome`. A string, so it can be sent anywhere."""
+        self._has_copies = True
+        return self._id
+
+    @property
+    def _id(self) -> str:
         return self._id_and_version()[0]
 
     @property
@@ -74,6 +90,7 @@ class Batch(_native.Scope):
             if self._begun is not None:  # Another thread has entered it meanwhile.
                 raise ValueError(_OPENED_ONCE)
             self._begun, self._open = begun, opened
+            _opened.add(self)
         except BaseException:
             native.abort()  # Dropping it would, but the traceback keeps it.
             raise
@@ -101,7 +118,7 @@ class Batch(_native.Scope):
                 raise Unavailable("a forked child cannot commit its parent's batch")
         elif commit:
             # Parts in other tasks may have appended or updated.
-            once = at_most_once(self._pool, self.id) if self._has_copies else None
+            once = at_most_once(self._pool, self._id) if self._has_copies else None
             # Its parts may have got their locks long after this process was given up.
             self._result.commit(native, self._revision, must_ask=True, pool=self._pool, once=once)
         else:
@@ -122,4 +139,4 @@ def id_of(batch: Batch | str | None, pool: Client) -> str | None:
         raise TypeError(f"expected a batch from pool.batch() or its id, not {type(batch).__name__}")
     if batch._pool.id != pool.id:
         raise ValueError("a part must be in the same pool as its batch")
-    return batch.id
+    return batch._id

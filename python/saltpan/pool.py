@@ -19,8 +19,10 @@ from saltpan import _access, _dask, _encoding, _html, _native
 from saltpan._client import Client
 from saltpan._fencing import unless_given_up
 from saltpan._node import Pin
+from saltpan._restarts.listings import note_names
 from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
+from saltpan._submitted import submitting_tasks
 from saltpan.account import Account
 from saltpan.array import Array, check_names_no_axes, checked_dims
 from saltpan.batch import Batch, id_of
@@ -55,6 +57,7 @@ def connect(dir: str | os.PathLike[str] | None = None, node: int | None = None) 
             )
     pool = Pool(None if dir is None else os.path.abspath(dir), node)
     _connected[pool.id] = pool
+    _dask.follow_threads()
     return pool
 
 
@@ -176,11 +179,15 @@ class Pool(Client):
 
     def list(self, prefix: str = "") -> builtins.list[str]:
         """The sorted names of the array `prefix`, or of the arrays under it; by default, of all."""
-        return [info.name for info in self._arrays(prefix, with_attrs=False)]
+        names = [info.name for info in self._arrays(prefix, with_attrs=False)]
+        note_names(prefix, names)
+        return names
 
     def list_groups(self, prefix: str = "") -> builtins.list[str]:
         """The sorted names of the group `prefix` and of the groups under it; by default, of all."""
-        return [info.name for info in self._tree(prefix, with_attrs=False).groups]
+        names = [info.name for info in self._tree(prefix, with_attrs=False).groups]
+        note_names(prefix, names)
+        return names
 
     def delete(self, name: str, *, recursive: bool = False) -> None:
         """Delete an array or an empty group. Open views and snapshots stay readable.
@@ -374,7 +381,10 @@ class Pool(Client):
 
     def __reduce__(self) -> tuple[Any, ...]:
         dir = self._dir or os.environ.get("SALTPAN_POOL")
-        return _attach, (self.id, dir and os.path.abspath(dir))
+        place = self.id, dir and os.path.abspath(dir)
+        if submitters := (*self._submitters, *submitting_tasks()):
+            return _Unattached, (*place, submitters)
+        return _attach, place
 
     def __repr__(self) -> str:
         return f"<saltpan.Pool {self.id} through node {self.node}>"
@@ -391,10 +401,10 @@ class Pool(Client):
 
 
 class _Unattached(Pool):
-    """A pickled pool that could not be reached when it was loaded. Each use tries again."""
+    """A pickled pool that has not connected as it was loaded. Each use looks for a connection."""
 
-    def __init__(self, id: str, dir: str | None) -> None:
-        self.id, self._dir = id, dir
+    def __init__(self, id: str, dir: str | None, submitters: tuple[Any, ...] = ()) -> None:
+        self.id, self._dir, self._submitters = id, dir, submitters
 
     @property
     def node(self) -> int:
@@ -413,6 +423,10 @@ def _all_arrays(listing: _native.Listing) -> list[_native.ArrayInfo]:
 
 def _attach(id: str, dir: str | None) -> Pool:
     """What a pickled pool becomes in this process."""
+    _dask.follow_threads()
+    # A scheduler only passes it on, and its machine need have no node.
+    if id not in _connected and _dask.is_in_a_scheduler():
+        return _Unattached(id, dir)
     try:
         return _reach(id, dir)
     except Unavailable:

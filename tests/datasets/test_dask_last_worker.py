@@ -5,14 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import saltpan
 from datasets.test_xarray_dask import workers_on
 from standins import wait_until
 
 
 @pytest.mark.waits
 @pytest.mark.usefixtures("usual_restart_wait")
-@pytest.mark.open_bug("LBL9", raises=saltpan.Unavailable)
 @pytest.mark.parametrize("is_task", [False, True], ids=["control", "task"])
 def test_a_read_waits_for_a_restart(start_pool, tmp_path, is_task):
     def read():

@@ -1,6 +1,7 @@
 """A Dask task that is run again does not append or update twice."""
 
 import os
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 
 import dask
@@ -37,6 +38,15 @@ def in_another_task(pool):
         client.submit(append, pool, batch, pure=False).result()
 
 
+def by_the_batchs_id(pool):
+    with pool.batch() as batch, distributed.worker_client() as client:
+        client.submit(connect_and_append, pool._dir, batch.id, pure=False).result()
+
+
+def connect_and_append(dir, batch=None):
+    append(saltpan.connect(dir), batch)
+
+
 def in_a_subtask(pool):
     with distributed.worker_client() as client:
         client.submit(append, pool, pure=False).result()
@@ -51,6 +61,9 @@ CHANGES = {
     "append": append,
     "update": update,
     "batch": in_a_batch,
+    "batch by its id": by_the_batchs_id,
+    "subtask": in_a_subtask,
+    "thread": lambda pool: ThreadPoolExecutor(1).submit(append, pool).result(),
     "batch of tasks": in_another_task,
     "dataset": lambda pool: write_dataset(ONE, "d", append_dim="t", pool=pool),
     "rewritten dataset": lambda pool: write_dataset(ONE, "d", append_dim="x", pool=pool),
@@ -146,7 +159,29 @@ def test_a_worker_that_dies_at_its_commit_leaves_the_rows_once(
     assert array[:].tolist() == [1]
 
 
-@pytest.mark.open_bug("LBL2")
 def test_a_retry_does_not_repeat_the_append_of_its_subtask(pool, client, tmp_path):
     client.submit(lambda: (in_a_subtask(pool), fail_once(tmp_path / "ran")), retries=1).exception()
     assert total(pool) == 1
+
+
+@pytest.mark.open_bug("LBL2")
+def test_a_retry_does_not_repeat_a_subtask_that_connects_by_itself(pool, client, tmp_path):
+    def task(dir):
+        with distributed.worker_client() as inner:
+            inner.submit(connect_and_append, dir, pure=False).result()
+        fail_once(tmp_path / "ran")
+
+    client.submit(task, pool._dir, retries=1).exception()
+    assert total(pool) == 1
+
+
+def test_a_scheduler_passes_a_pool_on_without_connecting(pool, client):
+    """APP4."""
+    unreachable = pickle.dumps(saltpan.pool._Unattached("0", "/nowhere"))
+
+    def load(dask_scheduler):
+        return pickle.dumps(pickle.loads(unreachable))
+
+    client.cluster.scale(0)
+    wait_until(lambda: not saltpan._dask.has_a_worker(), "the worker to close")
+    assert client.run_on_scheduler(load) == unreachable

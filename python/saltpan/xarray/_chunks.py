@@ -83,7 +83,7 @@ def open_batch(
                 part = ranges[start : start + _LOCKED_AT_ONCE]
                 with too_many, pool.transaction(*part, batch=batch).copying():
                     pass
-            yield batch.id
+            yield batch._id
         except NotFound as error:
             if error.reason != "no_batch":
                 raise

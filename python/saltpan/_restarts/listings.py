@@ -1,0 +1,71 @@
+"""The listings, of folders and of the pool, that a job's own code makes outside its steps.
+
+A restart must find the same names. The working folder and the whole pool are left out unless there
+is a pattern, since logs and other jobs change them all the time.
+"""
+
+import dis
+import glob
+import os
+import sys
+from collections.abc import Iterable
+from types import FrameType
+from typing import Any
+
+from saltpan import _native
+
+EVENTS = ("os.listdir", "os.scandir", "glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob")
+_GO_BETWEENS = ("glob", "iglob", "rglob", "iterdir", "walk", "_walk", "__iter__")
+
+_of_folders: dict[str, list[str]] = {}
+"""The paths in each since the last loop, by the words for it."""
+
+
+def note_names(prefix: str, names: Iterable[str]) -> None:
+    """The calling method gives these names of the pool."""
+    if prefix.strip("/") and _is_watched(sys._getframe(1).f_back):
+        _note(f"the {sys._getframe(1).f_code.co_name} of {prefix!a}", names)
+
+
+def note_event(event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:
+    """A folder is about to be listed. The event does not have the result, so it is listed twice."""
+    if not _is_watched(caller):
+        return
+    if event.startswith("os."):
+        top, pattern = os.path.abspath(os.fsdecode(arguments[0] or ".")), "*"
+        if os.getcwd() == top or top in ("/", "/tmp") or top.startswith(("/proc", "/sys", "/dev")):
+            return
+        found: Iterable[Any] = os.listdir(top)
+    elif event.startswith("glob."):
+        top, pattern = os.path.abspath(arguments[2] or "."), os.fsdecode(arguments[0])
+        found = glob.glob(pattern, root_dir=top, recursive=arguments[1])
+    else:
+        top, pattern = os.path.abspath(arguments[0]), arguments[1]
+        found = getattr(arguments[0].absolute(), event.rpartition(".")[2])(pattern)
+    what = f"the listing {os.path.join(top, pattern)!a}"
+    _of_folders[what] = [os.path.join(top, it) for it in found]
+
+
+def enter_loop() -> None:
+    """Hand the folders' listings to the guard, less the files that were listed to be removed."""
+    while _of_folders:
+        what, paths = _of_folders.popitem()
+        _note(what, filter(os.path.lexists, paths))
+
+
+def _note(what: str, names: Iterable[str]) -> None:
+    _native.note_input(what, _native.hash_bytes(ascii(sorted(names)).encode(), 0))
+
+
+def _is_watched(caller: FrameType | None) -> bool:
+    """Whether the program itself lists, and does more than ask if one name is there."""
+    if not _native.watches_inputs():
+        return False
+    from saltpan._restarts.stack import is_own
+
+    while caller and not is_own(caller.f_globals.get("__name__")):
+        caller = caller.f_back if caller.f_code.co_name in _GO_BETWEENS else None
+    if caller is None:
+        return False
+    following = (it for it in caller.f_code.co_code[caller.f_lasti + 2 :: 2] if it)
+    return next(following, None) != dis.opmap["CONTAINS_OP"]
