@@ -39,6 +39,13 @@ def may_be_masked(values: Any) -> bool:
     return isinstance(values, np.ndarray) and hasattr(values, "_mask")
 
 
+def hides_values(values: Any) -> bool:
+    """Whether an array has masked elements, or nested lists have such an array."""
+    if isinstance(values, list | tuple):
+        return "numpy.ma" in sys.modules and any(map(hides_values, values))
+    return may_be_masked(values) and bool(np.ma.is_masked(values))
+
+
 def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, Any]]) -> Any:
     if isinstance(values, list | tuple):
         if "numpy.ma" not in sys.modules or (dtype.names and isinstance(values, tuple)):

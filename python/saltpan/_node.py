@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import grp
 import pwd
+import weakref
 from collections.abc import Mapping
 from datetime import UTC, datetime
 from types import SimpleNamespace
@@ -26,17 +27,28 @@ class Pin:
 
     Attributes:
         place: After how many loops a job took it, if a restart must find the same bytes in it.
+        nodes: Its arrays and groups by name, if it has a place.
     """
 
     def __init__(self, version: int, held: _native.Pin | None = None) -> None:
         self.version = version
         self.held = held
         self.place = _native.note_pin(version) if held else None
+        self.nodes: dict[str, _native.ArrayInfo | _native.GroupInfo] = {}
+
+    def add(self, info: _native.ArrayInfo | _native.GroupInfo) -> None:
+        """The program has this array or group at this version."""
+        if self.place is not None:
+            self.nodes[info.name] = info
+            watched_pins.add(self)
 
     def __reduce__(self) -> tuple[Any, ...]:
         if self.held:
             keep_while_submitted(self)
         return _kept_elsewhere, (self.version, self.place)
+
+
+watched_pins: weakref.WeakSet[Pin] = weakref.WeakSet()
 
 
 def _kept_elsewhere(version: int, place: int | None = None) -> Pin:
@@ -62,6 +74,15 @@ class Node(Generic[InfoT]):
         self._id: int = info.id
         self._pin = pin
         self._frozen: InfoT | None = None if pin is None else picklable(info)
+        self._join_pin()
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        self._join_pin()
+
+    def _join_pin(self) -> None:
+        if self._pin and self._frozen:
+            self._pin.add(self._frozen)
 
     @property
     def pool(self) -> Any:
@@ -82,7 +103,8 @@ class Node(Generic[InfoT]):
     def attrs(self) -> Attributes:
         """Its attributes: `temp.attrs["units"] = "K"` is saved at once, for everyone."""
         values = _encoding.decode_attrs(self._describe().attrs)
-        return Attributes(values, self._edit_attrs, (self._id, self.name))
+        place = self._pin.place if self._pin else None
+        return Attributes(values, self._edit_attrs, (self._id, self.name), place)
 
     @attrs.setter
     def attrs(self, values: Mapping[str, Any]) -> None:

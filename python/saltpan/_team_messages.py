@@ -12,7 +12,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from saltpan._masks import may_be_masked
 from saltpan._memory import SLAB_BYTES
+
+_TINY_BYTES = 16 << 10
+"""An array of this size is not worth a round of its own."""
 
 
 def exchange(value: Any, call: Callable[[bytes], list[bytes]]) -> list[Any]:
@@ -36,6 +40,10 @@ def _slabs(arrays: Iterable[NDArray[Any]]) -> Iterator[memoryview]:
         yield from (data[at : at + SLAB_BYTES] for at in range(0, len(data), SLAB_BYTES))
 
 
+def _masked(data: NDArray[Any], mask: Any, fill_value: Any) -> Any:
+    return np.ma.MaskedArray(data, mask, fill_value=fill_value)
+
+
 class _LargeArray(int):
     """Stands in a pickle for the array with this number."""
 
@@ -44,9 +52,17 @@ class _Pickler(pickle.Pickler):
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
         self.arrays: list[NDArray[Any]] = []
+        self._room_bytes = SLAB_BYTES
+        """For arrays in the pickle itself."""
 
     def reducer_override(self, value: Any) -> Any:
-        if type(value) is not np.ndarray or value.dtype.hasobject or value.nbytes <= SLAB_BYTES:
+        if may_be_masked(value) and type(value) is np.ma.MaskedArray:
+            # Its own pickle has the values as `bytes`.
+            return _masked, (np.asarray(value.data), value.mask, vars(value)["_fill_value"])
+        if type(value) is not np.ndarray or value.dtype.hasobject:
+            return NotImplemented
+        if value.nbytes <= max(self._room_bytes, _TINY_BYTES):
+            self._room_bytes -= value.nbytes
             return NotImplemented
         self.arrays.append(value)
         return _LargeArray, (len(self.arrays) - 1,)

@@ -7,6 +7,9 @@ from saltpan import _encoding, _native
 
 Edit = Callable[[dict[str, Any]], object]
 
+_NAMES = "names"
+"""To a job's guard, this stands for which attributes there are. A real name has quotes."""
+
 
 class Attributes(MutableMapping[str, Any]):
     """A dict whose every change is saved in the pool before the call returns.
@@ -16,22 +19,28 @@ class Attributes(MutableMapping[str, Any]):
     """
 
     def __init__(
-        self, values: dict[str, Any], save: Callable[[Edit], dict[str, Any]], owner: tuple[int, str]
+        self,
+        values: dict[str, Any],
+        save: Callable[[Edit], dict[str, Any]],
+        owner: tuple[int, str],
+        place: int | None = None,
     ) -> None:
-        self._owner = owner
+        """`place` is that of the pin, if they come from a snapshot."""
+        self._owner, self._place = owner, place
         self._values = values
         self._save = save
         self._is_watched = _native.watches_inputs()
 
     def __getitem__(self, name: str) -> Any:
-        if self._is_watched and _native.watches_inputs():
-            _native.admit_attribute_read(*self._owner, ascii(name), _text(self._values, name))
+        self._admit(ascii(name), lambda values: _text(values, name))
         return self._values[name]
 
     def __iter__(self) -> Iterator[str]:
+        self._admit(_NAMES, _names)
         return iter(self._values)
 
     def __len__(self) -> int:
+        self._admit(_NAMES, _names)
         return len(self._values)
 
     def __setitem__(self, name: str, value: Any) -> None:
@@ -59,6 +68,10 @@ class Attributes(MutableMapping[str, Any]):
     def __repr__(self) -> str:
         return repr(self._values)
 
+    def _admit(self, key: str, text: Callable[[dict[str, Any]], str | None]) -> None:
+        if self._place is not None or (self._is_watched and _native.watches_inputs()):
+            _native.admit_attribute_read(*self._owner, key, text(self._values), self._place)
+
 
 def note_changes(owner: tuple[int, str], old: str, new: str) -> None:
     """Tell a job's guard which attributes the program has changed, given both encodings."""
@@ -67,6 +80,12 @@ def note_changes(owner: tuple[int, str], old: str, new: str) -> None:
         for name in before | after:
             if (text := _text(after, name)) != _text(before, name):
                 _native.note_attribute_change(*owner, ascii(name), text)
+        if before.keys() != after.keys():
+            _native.note_attribute_change(*owner, _NAMES, _names(after))
+
+
+def _names(values: dict[str, Any]) -> str:
+    return ascii(sorted(values))
 
 
 def _text(values: dict[str, Any], name: str) -> str | None:

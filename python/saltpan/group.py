@@ -5,6 +5,7 @@ from __future__ import annotations
 from saltpan import _encoding, _html, _native
 from saltpan._access import STICKY
 from saltpan._node import Node
+from saltpan._restarts.listings import note_names
 from saltpan.errors import Error
 
 
@@ -33,7 +34,9 @@ class Group(Node[_native.GroupInfo]):
             raise ValueError("this group is a snapshot's; list the snapshot instead")
         listing = self._client._connection().list_tree(self._live_name(), False)
         nodes = [(it.position, it.name) for each in (listing.arrays, listing.groups) for it in each]
-        return [name for _, name in sorted(nodes) if name.rpartition("/")[0] == self.name]
+        names = [name for _, name in sorted(nodes) if name.rpartition("/")[0] == self.name]
+        note_names(self.name, names)
+        return names
 
     def __repr__(self) -> str:
         note = "" if self.version is None else f" at version {self.version}"

@@ -14,12 +14,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan import _native
+from saltpan._masks import hides_values
 from saltpan._repeatable import repeatable
-from saltpan._restarts import files
+from saltpan._restarts import files, snapshots
 from saltpan._restarts.stack import Maker, Stack
 from saltpan._restarts.variables import Variables
 from saltpan._team_messages import exchange
 from saltpan._team_state import State
+from saltpan.errors import TeamBroken
 from saltpan.pool import Pool, _connected
 from saltpan.transaction import Transaction
 
@@ -133,10 +135,12 @@ class Team:
         array = np.asarray(value)
         if type(value) in (int, float):
             return self._native.allreduce_number(value, op)
+        if hides_values(value):
+            raise TypeError(f"cannot take the {op} of masked values; fill them, or use allgather")
         if array.dtype.kind == "c" and op == "sum":
             parts = self.allreduce(np.stack([array.real, array.imag], axis=-1))
             return parts.view(array.dtype.newbyteorder("="))[..., 0][()]
-        if array.dtype.kind not in _WIDEST or array.itemsize > 8 or np.ma.is_masked(value):
+        if array.dtype.kind not in _WIDEST or array.itemsize > 8:
             raise TypeError(f"cannot take the {op} of this {array.dtype}; use allgather")
         dtype = array.dtype.newbyteorder("=")
         if op in ("sum", "prod") and dtype.kind != "f":
@@ -144,8 +148,14 @@ class Team:
         if array.ndim == 0:
             # Another rank may have a Python number, which must come out equal.
             result = self._native.allreduce_number(array.item(), op)
-            return (np.float64 if isinstance(result, float) else dtype.type)(result)
+            if isinstance(result, float):
+                return np.float64(result)
+            limits = (0, 1) if dtype.kind == "b" else (np.iinfo(dtype).min, np.iinfo(dtype).max)
+            fits = limits[0] <= result <= limits[1]
+            return dtype.type(result) if fits or op in ("sum", "prod") else result
         sent = _NATIVE.get(dtype, _WIDEST[dtype.kind])
+        if array.ndim > 1 or dtype != sent:  # The call itself compares only the count and `sent`.
+            self._check_alike(f"{dtype} of shape {array.shape}")
         copy = array.astype(sent, order="C")  # NumPy's memory can spill, unlike that of `bytes`.
         self._native.allreduce(copy.reshape(-1).view(np.uint8).data, sent, op)
         return copy.astype(dtype, copy=False)
@@ -202,6 +212,7 @@ class Team:
         stack = Stack(sys._getframe(), maker) if is_checked else None
         if stack and self._variables:
             self._variables.read_attributes(stack)
+        snapshots.describe()
         cleared = files.enter_loop()
         has_run = self._native.begin_loop(_connection(), count, stack.identity() if stack else 0)
         is_committed = False
@@ -244,6 +255,14 @@ class Team:
             self._native.leave_loop()
             if is_interactive and self._native.drop_loop() and at_start:
                 self._state.restore(at_start)
+
+    def _check_alike(self, form: str) -> None:
+        digest = _native.hash_bytes(form.encode(), 0) >> 1
+        most, negated_least = self.allreduce(np.array([digest, -digest], "int64"), "max")
+        if most != -negated_least:
+            raise TeamBroken(
+                f"this rank combines {form}, and another does not; all must make the same calls"
+            )
 
     def _load_state(self) -> None:
         """As late as possible, since it may hold instances of classes that the program defines."""

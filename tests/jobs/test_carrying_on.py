@@ -123,10 +123,16 @@ def test_other_collective_calls_of_large_arrays_spill(start_pool, call: str) -> 
         assert job.finish().split() == ["True"] * 4
 
 
-@pytest.mark.open_bug("LNC8", shows="often")
 @pytest.mark.parametrize("kind", ["np.ma.masked_array", "np.asarray"], ids=["masked", "control"])
 def test_a_broadcast_of_any_large_value_spills(start_pool, kind: str) -> None:
     code = f"team.broadcast(None if team.rank else {kind}(np.ones((135, 2**17))))"
+    with launched(start_pool(5), 4, python(code)) as job:
+        job.finish()
+
+
+@pytest.mark.open_bug("LNC8", shows="often")
+def test_a_broadcast_of_very_many_tiny_arrays_spills(start_pool) -> None:
+    code = "team.broadcast(None if team.rank else [*np.ones((135 * 2**7, 2**10))])"
     with launched(start_pool(5), 4, python(code)) as job:
         job.finish()
 
@@ -137,12 +143,13 @@ def test_large_arrays_of_any_layout_arrive_whole(stand_ins, pool) -> None:
             a = np.arange(rank * 300_000.0).reshape(-1, 500)
             a.flags.writeable = False
             return [a, a, a.T, a[:, ::2], a.T[::-1], a.astype(">i4"),
-                    a.astype("M8[s]"), a.view("f4,i4")]
+                    a.astype("M8[s]"), a.view("f4,i4"), np.ma.masked_less(a, 7)]
         got = [*team.allgather(arrays(team.rank)), team.broadcast(arrays(team.rank), root=1)]
         for rank, given in zip([0, 1, 2, 1], got):
             assert given[0] is given[1]
             for a, b in zip(given, arrays(rank)):
                 assert a.flags.writeable and np.array_equal(a, b)
+                assert np.array_equal(np.ma.getmask(a), np.ma.getmask(b))
     """
     with launched(stand_ins, 3, python(code)) as job:
         job.finish()
@@ -221,3 +228,18 @@ def test_a_stranger_cannot_keep_a_user_from_running_jobs(
     stand_ins.run(0, code, uid=second_user)
     with launched(stand_ins, 1, python("for step in team.steps(1): print('made')")) as job:
         assert job.finish() == "made"
+
+
+def test_a_reduction_of_masked_or_unlike_values_gives_no_wrong_answer(stand_ins) -> None:
+    """APP5."""
+    code = """
+        row = np.ma.masked_less([1.0, -999], 0)
+        for value in [row, row], row * 1j, np.ones((2 + team.rank, 3 - team.rank)):
+            try:
+                team.allreduce(value)
+            except (TypeError, saltpan.TeamBroken) as error:
+                team.rank or print(type(error).__name__)
+        assert team.allreduce(5 if team.rank else False, "max") == 5
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        assert job.finish().split() == ["TypeError", "TypeError", "TeamBroken"]

@@ -16,6 +16,7 @@ if not (pid := os.fork()):
         pool.create(name, 2**18, attrs={{"scale": 1}}, dims=["x"])[:] = 1
         pool.create_snapshot(home, name)
         np.savetxt("rate", [1])
+        os.mkdir(home + "-in")
     elif os.environ["SLURM_RESTART_COUNT"] == "1":
         rate = pool.open(name)
         {change}
@@ -27,6 +28,12 @@ WRITE = "rate[0] = 5"
 REPLACE = "pool.delete(name); pool.create(name, 2**18, dims=['x'])[:] = "
 DATASET = "xarray.open_dataset(home + '/in', engine='saltpan')"
 IF_THERE = "x = np.loadtxt({0}) if os.path.exists({0}) else 7"
+APPEND = "with rate.append(1) as y: y[:] = 1"
+PINNED, LATE = "x = pool.snapshot(name)[name]", "({} if step.number == 2 else 0)"
+NEW_FILE = "np.savetxt(home + '-in/new', [1])"
+FGETC = """import ctypes
+c = ctypes.CDLL(None); c.fopen.restype = ctypes.POINTER(ctypes.c_char)
+x = c.fgetc(c.fopen(b'rate', b'r'))"""
 MANY = "list(map(rate.attrs.get, map(str, range(300))))\nfor step in team.once(): pass\n"
 
 
@@ -59,9 +66,22 @@ CHANGED = {
     ),
     "after many others": ("in/rate", job(WRITE, MANY + "x = rate[0]")),
     "file after many others": (
-        "one of many",
+        "/rate'",
         job("np.savetxt('rate', [2])", MANY + "x = np.loadtxt('rate')"),
     ),
+    "length, read late": ("the length", job(APPEND, PINNED, LATE.format("len(x)"))),
+    "packing of a dataset": (
+        "in/rate",
+        job("rate.attrs['scale_factor'] = 2", f"x = {DATASET}", "float(x['rate'][0])"),
+    ),
+    "file that C reads": ("/rate'", job("np.savetxt('rate', [2])", FGETC)),
+    "folder": ("the listing", job(NEW_FILE, "x = len(os.listdir(home + '-in'))")),
+    "pattern": ("the listing", job(NEW_FILE, "import glob; x = len(glob.glob(home + '-in/*'))")),
+    "pattern of a path": (
+        "the listing",
+        job(NEW_FILE, "import pathlib; x = len([*pathlib.Path(home + '-in').glob('*')])"),
+    ),
+    "group": ("the list of", job("pool.create(name + '2', 1)", "x = len(pool.list(home + '/in'))")),
     "file that comes": ("/job", job("np.savetxt(home, [2])", IF_THERE.format("home"))),
     "file that goes": ("/rate'", job("os.remove('rate')", IF_THERE.format("'rate'"))),
     "mapped file": ("/rate'", job("np.savetxt('rate', [2])", "x = int(np.memmap('rate')[0])")),
@@ -75,6 +95,15 @@ SAME = {
     "another attribute": job("rate.attrs['history'] = 'a'", "x = rate.attrs['scale']"),
     "file saved again": job("np.savetxt('rate', [1])", "x = np.loadtxt('rate')"),
     "many": job("pass", MANY + "x = rate[0] + np.loadtxt('rate')"),
+    "many, and then cached": job(
+        "pass", "x = 1\nif not team.state: list(map(rate.attrs.get, map(str, range(300))))"
+    ),
+    "snapshot, read late": job(
+        "pool.create(name + '2', 1)", PINNED, LATE.format("x[0] + len(x) + x.attrs['scale']")
+    ),
+    "name in a listing": job(
+        "pass", "x = 1\nif name + '2' not in pool.list(home): pool.create(name + '2', 1)"
+    ),
     "repeatable": job(WRITE, "with team.repeatable(): x = min(rate[0], 1.0)"),
     "written by the job": job("pass", "with team.repeatable(): rate[:] = 2\nx = rate[:].sum()"),
     "set if missing": job(
@@ -142,7 +171,6 @@ def test_a_file_that_one_rank_makes_repeatably_may_differ(stand_ins, pool, tmp_p
         (tmp_path / "mark").touch()
 
 
-@pytest.mark.open_bug("LNC9")
 @pytest.mark.parametrize(
     ("read", "use"),
     [
@@ -157,7 +185,6 @@ def test_an_attribute_that_is_added_gives_no_mixed_answer(stand_ins, pool, read,
     trial._replace(endings=trial.endings[1:]).refusals()
 
 
-@pytest.mark.open_bug("LNC11")
 @pytest.mark.parametrize(
     "change", ["pool.delete(name); pool.create(name, 2**18)", WRITE], ids=["unwritten", "control"]
 )
@@ -167,7 +194,6 @@ def test_a_snapshots_array_is_the_same_at_its_first_read(stand_ins, pool, change
     trial._replace(endings=trial.endings[1:]).refusals()
 
 
-@pytest.mark.open_bug("LNC2")
 @pytest.mark.parametrize(
     "where", ["if True", "for step in team.once()"], ids=["outside", "control"]
 )
@@ -186,9 +212,15 @@ def test_a_file_that_libnetcdf_makes_anew_loses_no_step(stand_ins, pool, where):
     trials(stand_ins, program)[0].refusals()
 
 
-@pytest.mark.open_bug("KN47")
 @pytest.mark.parametrize("saved", [2, 1], ids=["edited", "control"])
 def test_what_another_program_reads_for_the_job_gives_no_mixed_answer(stand_ins, pool, saved):
     program = job(f"np.savetxt('rate', [{saved}])", "x = float(os.popen('cat rate').read())")
     [trial] = trials(stand_ins, program)
+    trial._replace(endings=trial.endings[1:]).refusals()
+
+
+@pytest.mark.open_bug("KN47")
+@pytest.mark.parametrize("name", ["SLURM_RESTART_COUNT", "UNSET"], ids=["changed", "control"])
+def test_a_variable_of_the_environment_gives_no_mixed_answer(stand_ins, pool, name):
+    [trial] = trials(stand_ins, adding(f"x = int(os.environ.get({name!r}, 0))", "", "x"))
     trial._replace(endings=trial.endings[1:]).refusals()

@@ -291,7 +291,7 @@ REFUSED = {
         ),
     ),
     "netCDF output": (
-        "`v`",
+        "out.nc",
         loop(
             "import netCDF4; nc = netCDF4.Dataset('out.nc', 'w'); nc.createDimension('t', 3)\n"
             "v = nc.createVariable('v', 'f8', 't')",
@@ -430,7 +430,9 @@ OTHER_LOOPS = {
         result(sorted(team.state))
         """,
     "output named by a listing": loop(
-        ARRAYS + "u = pool.create(f'{home}/{len(pool.list(home))}', 1)", GROW, "u[0]"
+        ARRAYS + "u = pool.create(f'{home}/{sum(home in it for it in pool.list())}', 1)",
+        GROW,
+        "u[0]",
     ),
     "early exit": """
         if "began" not in team.state:

@@ -139,7 +139,7 @@ unsafe extern "C" fn saltpan_get_attr(
         let (id, attrs) = look_up(required(pool, "pool")?, name)?;
         let attrs = parse(name, &attrs)?;
         let value = attrs.get(key).map(|it| it.get());
-        team::admit_attribute_read((id, name), &format!("{key:?}"), value)?;
+        team::admit_attribute_read((id, name), &format!("{key:?}"), value, None)?;
         let missing = || Error::NotFound(format!("{name:?} has no attribute {key:?}"));
         let value = plain(value.ok_or_else(missing)?);
         if let Some(out) = out.get_mut(..=value.len()) {

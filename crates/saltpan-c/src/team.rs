@@ -13,6 +13,15 @@ use crate::status::{c_string, status};
 /// The id of the latest step's batch. A process has one team.
 static BATCH: Mutex<Option<CString>> = Mutex::new(None);
 
+/// A program may make its output files before it connects.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static FOLLOW_FILES: extern "C" fn() = follow_files;
+
+extern "C" fn follow_files() {
+    team::follow_files();
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_team_join(pool: Option<&Pool>, team: Out<&'static Team>) -> c_int {
     status(|| {
@@ -36,15 +45,35 @@ extern "C" fn saltpan_barrier(team: Option<&Team>) -> c_int {
     status(|| required(team, "team")?.barrier())
 }
 
-/// Copies what another rank has given, if it is as long as this one expects.
-fn receive(to: &mut [u8], given: &[u8]) -> Result<()> {
-    let (own, other) = (to.len(), given.len());
+/// The library's own memory cannot spill, so a long message goes in slabs. All ranks' make up this much.
+const ROUND_BYTES: usize = 4 << 20;
+
+fn slab_bytes(senders: usize) -> usize {
+    (ROUND_BYTES / senders).max(1 << 10)
+}
+
+/// The last is short, and may be empty.
+fn slabs(bytes: usize, senders: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
+    let most = slab_bytes(senders);
+    (0..=bytes).step_by(most).map(move |at| at..bytes.min(at + most))
+}
+
+/// Copies a rank's next slab if there is room, and counts it. Gives whether another follows.
+fn receive(to: &mut [u8], given: &mut usize, slab: &[u8], senders: usize) -> bool {
+    let (start, end, has_more) = (*given, *given + slab.len(), slab.len() == slab_bytes(senders));
+    if end == to.len() || (has_more && end < to.len()) {
+        to[start..end].copy_from_slice(slab);
+    }
+    *given = end;
+    has_more
+}
+
+fn check_length(own: usize, other: usize) -> Result<()> {
     if own != other {
         return Err(Error::BadValue(format!(
             "this rank has {own} bytes, and another gave {other}"
         )));
     }
-    to.copy_from_slice(given);
     Ok(())
 }
 
@@ -65,10 +94,20 @@ unsafe extern "C" fn saltpan_broadcast(
         let bytes = product(bytes, 1)?;
         if team.rank() == root {
             // SAFETY: the header's contract. The root's data may be read-only.
-            return team.broadcast(unsafe { items(data, bytes, "data") }?, root).map(drop);
+            let data = unsafe { items(data, bytes, "data") }?;
+            return slabs(bytes, 1)
+                .try_for_each(|slab| team.broadcast(&data[slab], root).map(drop));
         }
         // SAFETY: the header's contract.
-        receive(unsafe { buffer(data, bytes, "data") }?, &team.broadcast(&[], root)?)
+        let data = unsafe { buffer(data, bytes, "data") }?;
+        let mut given = 0;
+        // The root's length decides the rounds, so that a rank that expects another stays in step.
+        loop {
+            let part = team.broadcast(&[], root)?;
+            if !receive(data, &mut given, &part, 1) {
+                return check_length(bytes, given);
+            }
+        }
     })
 }
 
@@ -114,13 +153,29 @@ unsafe extern "C" fn saltpan_allgather(
     status(|| {
         let team = required(team, "team")?;
         let all_bytes = product(team.size() as usize, bytes)?;
-        // SAFETY: the header's contract.
-        let parts = team.allgather(unsafe { items(own, bytes, "own") }?)?;
-        // SAFETY: likewise. `own` may lie inside it, and is no longer borrowed.
-        let all = unsafe { buffer(all, all_bytes, "all") }?;
-        (0..)
-            .zip(parts)
-            .try_for_each(|(rank, part)| receive(&mut all[rank * bytes..][..bytes], &part))
+        let (size, mut own) = (team.size() as usize, own);
+        if !all.is_null() && own.addr() < all.addr() + all_bytes && all.addr() < own.addr() + bytes
+        {
+            // SAFETY: the header's contract. In its final place, no other rank's slab overwrites it.
+            own = unsafe {
+                let place = all.add(team.rank() as usize * bytes);
+                place.copy_from(own, bytes);
+                place
+            };
+        }
+        let (mut given, mut own_slabs, mut has_more) = (vec![0; size], slabs(bytes, size), true);
+        while std::mem::take(&mut has_more) {
+            let slab = own_slabs.next().unwrap_or_default();
+            // SAFETY: the header's contract.
+            let parts = team.allgather(&unsafe { items(own, bytes, "own") }?[slab])?;
+            // SAFETY: likewise. `own` may lie inside it, and is no longer borrowed.
+            let all = unsafe { buffer(all, all_bytes, "all") }?;
+            for (rank, part) in parts.iter().enumerate() {
+                has_more |=
+                    receive(&mut all[rank * bytes..][..bytes], &mut given[rank], part, size);
+            }
+        }
+        given.into_iter().try_for_each(|other| check_length(bytes, other))
     })
 }
 

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 use saltpan_client::trust::is_installed_with;
-use saltpan_proto::preload::MPI_SETTINGS;
+use saltpan_proto::preload::{FILE_LOG_VARIABLE, MPI_SETTINGS};
 
 use crate::package;
 
@@ -49,7 +49,7 @@ pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()
             list.push(if list.is_empty() { "" } else { ":" });
             list.push(library);
         }
-        command.env("LD_PRELOAD", list);
+        command.env("LD_PRELOAD", list).env(&*FILE_LOG_VARIABLE.to_string_lossy(), "none");
         command.envs(MPI_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     }
     bail!("cannot run {program:?}: {}; check its name and PATH", command.exec())

@@ -58,6 +58,7 @@ pub(crate) fn connect(client: Client) -> Result<()> {
     }
     if let Some(interface) = interface() {
         (interface.connect)(client);
+        crate::team::follow_files();
     } else if !is_off && !symbol(c"PMPI_Comm_rank").is_null() {
         let remedy = "this program has MPI, which needs libsaltpan_preload.so to use views; start \
             it with `saltpan exec -- PROGRAM`";

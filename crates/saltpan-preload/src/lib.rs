@@ -4,16 +4,18 @@
 //! them for a device or another process. So `syscalls`, `stdio`, `aio` and `mpi` copy a view's bytes
 //! through `staging` buffers of ordinary memory. `heap` sends large allocations to the node, and
 //! `waits`, `advice`, `paths` and `results` let those be used like any others. `signals` and `timers`
-//! serve the fallback on SIGSEGV.
+//! serve the fallback on SIGSEGV. `file_log` tells a job's rank which files are used.
 //!
 //! The library is in every process that a job starts, shells and compilers included. It does nothing
-//! until the client library, in the same process, tells it of `spans` or starts it spilling.
+//! until the client library, in the same process, tells it of `spans` or starts it spilling,
+//! unless the process is a rank's child.
 
 mod advice;
 mod aio;
 mod bounce;
 mod callers;
 mod client;
+mod file_log;
 mod fork;
 mod heap;
 mod layers;
@@ -35,7 +37,7 @@ mod writeback;
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_7")]
+#[unsafe(export_name = "saltpan_preload_8")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,
@@ -46,6 +48,7 @@ pub static INTERFACE: Interface = Interface {
     keep_fault_handler: signals::keep_fault_handler,
     add_fork_handlers: fork::add_handlers,
     wrap_advice: advice::wrap,
+    start_file_log: file_log::start,
 };
 
 extern "C" fn connect(client: Client) {

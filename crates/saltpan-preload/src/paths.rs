@@ -6,11 +6,16 @@
 
 use std::ffi::c_void;
 
+use saltpan_proto::preload::FileUse;
+
+use crate::file_log::{logged, logged_cut, logged_stream, of_flags, of_mode};
 use crate::next::interpose;
 use crate::spans;
 
 /// The kernel refuses a path that has this many bytes before its zero.
 const MAX_PATH_BYTES: usize = libc::PATH_MAX as usize;
+/// Stands for the working folder.
+const HERE: usize = libc::AT_FDCWD as usize;
 
 /// Makes a call with a path that the kernel can reach.
 ///
@@ -36,26 +41,83 @@ unsafe fn with_copy(path: *const u8, call: impl FnOnce(usize) -> usize) -> usize
     call(copy.as_ptr().expose_provenance())
 }
 
+/// As [`reachable`], for a call that a job's rank must hear of.
+#[inline]
+unsafe fn using(
+    kind: FileUse,
+    dir: usize,
+    path: usize,
+    call: impl FnOnce(usize) -> usize,
+) -> usize {
+    // SAFETY: the caller's promise.
+    unsafe { reachable(path, |path| logged(kind, dir, path, || call(path))) }
+}
+
+/// Likewise, for one that moves a file. Each path comes with its folder.
+///
+/// # Safety
+/// As for [`reachable`].
+#[inline]
+pub unsafe fn moving(
+    (old_dir, old): (usize, usize),
+    (new_dir, new): (usize, usize),
+    call: impl FnOnce(usize, usize) -> usize,
+) -> usize {
+    // SAFETY: the caller's promise.
+    unsafe {
+        using(FileUse::Remove, old_dir, old, |old| {
+            using(FileUse::Anew, new_dir, new, |new| call(old, new))
+        })
+    }
+}
+
 interpose! {
     [
-        "open", "open64", "__open_2", "__open64_2", "creat", "creat64", "fopen", "fopen64", "freopen",
-        "freopen64", "opendir", "access", "eaccess", "euidaccess", "mkdir", "rmdir", "chdir", "unlink",
-        "remove", "chmod", "chown", "lchown", "truncate", "truncate64", "mkfifo", "statvfs", "statvfs64"
+        "opendir", "access", "eaccess", "euidaccess", "mkdir", "rmdir", "chdir", "chmod", "chown",
+        "lchown", "mkfifo", "statvfs", "statvfs64"
     ]
     next(path: usize, b: usize, c: usize) -> usize {
         reachable(path, |path| next(path, b, c))
     }
-    [
-        "openat", "openat64", "__openat_2", "__openat64_2", "faccessat", "mkdirat", "unlinkat",
-        "fchmodat", "fchownat", "mkfifoat"
-    ]
+    ["open", "open64", "__open_2", "__open64_2"] next(path: usize, flags: usize, c: usize) -> usize {
+        using(of_flags(flags), HERE, path, |path| next(path, flags, c))
+    }
+    ["creat", "creat64"] next(path: usize, mode: usize) -> usize {
+        using(FileUse::Anew, HERE, path, |path| next(path, mode))
+    }
+    ["fopen", "fopen64", "freopen", "freopen64"] next(path: usize, mode: usize, c: usize) -> usize {
+        reachable(path, |path| logged_stream(of_mode(mode), path, || next(path, mode, c)))
+    }
+    ["unlink", "remove"] next(path: usize) -> usize {
+        using(FileUse::Remove, HERE, path, |path| next(path))
+    }
+    ["truncate", "truncate64"] next(path: usize, len: usize) -> usize {
+        using(if len == 0 { FileUse::Anew } else { FileUse::Cut }, HERE, path, |path| next(path, len))
+    }
+    ["ftruncate", "ftruncate64"] next(file: usize, len: usize) -> usize {
+        logged_cut(file, len, || next(file, len))
+    }
+    ["openat", "openat64", "__openat_2", "__openat64_2"]
+    next(dir: usize, path: usize, flags: usize, d: usize) -> usize {
+        using(of_flags(flags), dir, path, |path| next(dir, path, flags, d))
+    }
+    ["unlinkat"] next(dir: usize, path: usize, flags: usize) -> usize {
+        using(FileUse::Remove, dir, path, |path| next(dir, path, flags))
+    }
+    ["faccessat", "mkdirat", "fchmodat", "fchownat", "mkfifoat"]
     next(dir: usize, path: usize, c: usize, d: usize, e: usize) -> usize {
         reachable(path, |path| next(dir, path, c, d, e))
     }
-    ["rename", "link", "symlink"] next(old: usize, new: usize) -> usize {
+    ["rename"] next(old: usize, new: usize) -> usize {
+        moving((HERE, old), (HERE, new), |old, new| next(old, new))
+    }
+    ["renameat"] next(old_dir: usize, old: usize, new_dir: usize, new: usize) -> usize {
+        moving((old_dir, old), (new_dir, new), |old, new| next(old_dir, old, new_dir, new))
+    }
+    ["link", "symlink"] next(old: usize, new: usize) -> usize {
         reachable(old, |old| reachable(new, |new| next(old, new)))
     }
-    ["renameat", "linkat"]
+    ["linkat"]
     next(old_dir: usize, old: usize, new_dir: usize, new: usize, flags: usize) -> usize {
         reachable(old, |old| reachable(new, |new| next(old_dir, old, new_dir, new, flags)))
     }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, SYS_fstat, SYS_mknodat, SYS_newfstatat};
 
 use crate::next::{Next, interpose};
-use crate::paths::reachable;
+use crate::paths::{moving, reachable};
 use crate::spans;
 
 /// No link's target is longer.
@@ -181,7 +181,7 @@ interpose_or_call! {
     }
     ["renameat2"]
     next(old_dir, old, new_dir, new, flags) or (libc::SYS_renameat2, old_dir, old, new_dir, new, flags) {
-        reachable(old, |old| reachable(new, |new| next(old_dir, old, new_dir, new, flags)))
+        moving((old_dir, old), (new_dir, new), |old, new| next(old_dir, old, new_dir, new, flags))
     }
 }
 

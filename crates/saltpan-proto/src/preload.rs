@@ -5,7 +5,7 @@
 use std::ffi::{CStr, c_void};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_7";
+pub const SYMBOL: &CStr = c"saltpan_preload_8";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -67,6 +67,56 @@ pub struct Interface {
         extern "C" fn(before: ForkHandler, in_parent: ForkHandler, in_child: ForkHandler) -> bool,
     /// Says that the kernel will not report pages that the program drops.
     pub wrap_advice: extern "C" fn(),
+    /// Starts this process's log of [`FileUse`]s, unless it has one. Gives its descriptor, or -1.
+    pub start_file_log: extern "C" fn() -> std::ffi::c_int,
+}
+
+/// Tells a rank's children where its log is. `saltpan exec` sets it to `none`, for the rank to replace.
+pub const FILE_LOG_VARIABLE: &CStr = c"SALTPAN_FILE_LOG";
+
+/// What a call has done to a file.
+///
+/// A record of the log has this number, the file's size and time in nanoseconds
+/// before the call, and its absolute path. Spaces part them, and a zero byte ends it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileUse {
+    /// Opened it only to read.
+    Read,
+    /// Opened it to write, and kept its contents.
+    Write,
+    /// Made it, emptied it, or put another in its place.
+    Anew,
+    /// Removed it, or moved it away. It may be a folder.
+    Remove,
+    /// Cut it off: by name, or at its start or its present position.
+    Cut,
+}
+
+impl FileUse {
+    /// In the order of their numbers.
+    pub const ALL: [Self; 5] = [Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Cut];
+}
+
+/// Whether a path is where the system, Python or MPI keep their own files, and no job its data.
+pub fn is_of_the_system(path: &[u8]) -> bool {
+    #[rustfmt::skip]
+    const FOLDERS: [&str; 11] = [
+        "/proc/", "/sys/", "/etc/", "/usr/", "/lib/", "/lib64/", "/run/", "/var/run/", "/var/lib/sss/",
+        "/var/spool/", "/var/cache/",
+    ];
+    #[rustfmt::skip]
+    const NAMES: [&str; 13] = [
+        "__pycache__", "site-packages", "dist-packages", "ompi.", "openmpi-sessions", "prte.", "pmix",
+        "vader_segment", "sm_segment", "mpich_shar", "ucx_shm", "psm2_shm", "krb5cc",
+    ];
+    let is_hidden = |name: &[u8]| name.starts_with(b".") && name != b"." && name != b"..";
+    let is_named = |name: &[u8]| NAMES.iter().any(|it| name.starts_with(it.as_bytes()));
+    let mut names = path.rsplit(|&byte| byte == b'/');
+    FOLDERS.iter().any(|it| path.starts_with(it.as_bytes()))
+        || path.ends_with(b".py")
+        || path.starts_with(b"/memfd:")
+        || names.next().is_some_and(is_named)
+        || names.any(|folder| is_named(folder) || is_hidden(folder))
 }
 
 /// As `pthread_atfork` takes.

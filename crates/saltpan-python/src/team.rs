@@ -169,8 +169,9 @@ pub fn admit_attribute_read(
     name: &str,
     key: &str,
     value: Option<&str>,
+    place: Option<u64>,
 ) -> PyResult<()> {
-    finishing(py, || team::admit_attribute_read((ArrayId(owner), name), key, value))
+    finishing(py, || team::admit_attribute_read((ArrayId(owner), name), key, value, place))
 }
 
 /// The program has changed an attribute.
@@ -207,6 +208,33 @@ pub fn note_input(what: &str, digest: u64) {
 #[pyfunction]
 pub fn note_own_input(what: &str) {
     team::note_own_input(what);
+}
+
+/// The program is about to enter a loop. Its snapshots have these arrays and groups.
+#[pyfunction]
+pub fn set_pinned(all: Vec<(u64, String, [u64; 4])>) {
+    let pinned = |(place, name, aspects)| team::Pinned { place, name, aspects };
+    team::set_pinned(all.into_iter().map(pinned).collect());
+}
+
+/// Its kind and path, the file's size and time before, and whether it was repeatable.
+type FileEvent = (String, std::ffi::OsString, (u64, i64), bool);
+
+/// The files that the process and its children have used since the last call.
+#[pyfunction]
+pub fn file_events() -> Vec<FileEvent> {
+    team::follow_files();
+    let fields = |it: team::FileEvent| {
+        (format!("{:?}", it.kind), it.path.into(), it.before, it.is_repeatable)
+    };
+    team::take_file_events().into_iter().map(fields).collect()
+}
+
+/// The name and value of the variable that leads child processes to the log of those.
+#[pyfunction]
+pub fn file_log_variable() -> Option<(&'static str, String)> {
+    let name = saltpan_proto::preload::FILE_LOG_VARIABLE.to_str().ok()?;
+    Some((name, std::env::var(name).ok()?))
 }
 
 /// A hash of contiguous bytes, which is the same in every process.

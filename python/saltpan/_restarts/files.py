@@ -1,4 +1,4 @@
-"""The files that a job's Python code opens, as the interpreter's audit events show them.
+"""The files that a Python job uses, as audit events and the preloaded library's log show them.
 
 One that is read outside the steps must have the same contents after a restart. One that steps have
 written must not be emptied or removed by the code that a restart runs again.
@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from saltpan import _native
+from saltpan._restarts import listings
 
 _MAX_HASHED_BYTES = 64 << 20
 """For all that is read before one loop. The larger files are compared by size and time."""
@@ -38,9 +39,12 @@ _read: dict[str, tuple[int, int]] = {}
 """With their sizes and times. These and the next are since the last loop."""
 _cleared: dict[str, tuple[int, bool]] = {}
 """With when each had last been written, and whether it was written anew, and not just removed."""
+_logged: set[str] = set()
 _read_in_loop: set[str] = set()
 _made: set[str] = set()
 """Those that this process has written from their start."""
+_changed: set[str] = set()
+"""Those that the log shows it, or a child, to have written outside the steps."""
 _written: dict[str, bool] = {}
 _is_in_loop, _left_loop_ns = False, 0
 
@@ -50,6 +54,8 @@ class Stretch(NamedTuple):
 
     read: dict[str, tuple[int, int]]
     cleared: dict[str, tuple[int, bool]]
+    logged: Collection[str] = ()
+    """Those that only compiled code or a child has read."""
 
 
 @dataclass
@@ -78,6 +84,7 @@ class History:
 
     def commit(self) -> None:
         """Add the open step."""
+        _native.file_events()  # Those of steps are judged in Rust.
         self.periods[-1] = *self.periods[-1][:2], time.time_ns()
         while _written:
             path, has_added = _written.popitem()
@@ -103,8 +110,10 @@ class History:
     def come_or_gone(self, loop: int, before: Stretch) -> Iterator[str]:
         """Inputs that a restart has in addition, or lacks. One may just have another name now."""
         then = self.inputs.get(loop, before.read.keys())
-        if len(then) != len(before.read):
-            began_ns = min((start for of, start, _ in self.periods if of >= loop), default=0)
+        began_ns = min((start for of, start, _ in self.periods if of >= loop), default=0)
+        # On another machine, libraries and commands may read other files for themselves.
+        incidental = sum(k not in then and before.read[k][1] <= began_ns for k in before.logged)
+        if len(then) != len(before.read) - incidental:
             yield from (k for k, it in before.read.items() if k not in then and it[1] > began_ns)
             yield from (k for k in then if k not in before.read and not os.path.exists(k))
 
@@ -112,6 +121,8 @@ class History:
 def enter_loop() -> Stretch:
     """Hand the files that have been read to the guard."""
     global _is_in_loop
+    _note_logged()
+    listings.enter_loop()
     _is_in_loop, room_bytes = True, _MAX_HASHED_BYTES
     for signature, path in sorted((it, path) for path, it in _read.copy().items()):
         data, room_bytes = repr(signature).encode(), room_bytes - signature[0]
@@ -122,8 +133,8 @@ def enter_loop() -> Stretch:
         _native.note_input(f"the file {path!a}", digest)
     # A temporary file that is gone already is no input.
     read = {path: it for path, it in _read.copy().items() if os.path.exists(path)}
-    stretch = Stretch(read, _cleared.copy())
-    for noted in _read, _cleared, _read_in_loop:
+    stretch = Stretch(read, _cleared.copy(), _logged & read.keys())
+    for noted in _read, _cleared, _read_in_loop, _logged:
         noted.clear()
     return stretch
 
@@ -132,6 +143,27 @@ def leave_loop() -> None:
     """The loop has ended."""
     global _is_in_loop, _left_loop_ns
     _is_in_loop, _left_loop_ns = False, time.time_ns()
+    _native.file_events()
+
+
+def _note_logged() -> None:
+    """Add what compiled code and child processes have done since the last loop."""
+    read = {}
+    for kind, given, before, is_repeatable in _native.file_events():
+        if not (path := _followed(given)):
+            continue
+        if kind != "Read" and len(_changed) < _MAX_NOTED:
+            _changed.add(path)
+        if is_repeatable:
+            if kind in ("Anew", "Write"):
+                _native.note_own_input(f"the file {path!a}")
+        elif kind == "Read":
+            read[path] = before
+        elif kind == "Remove":
+            _cleared.setdefault(path, (before[1], False))
+    # libnetcdf reads a file's first bytes before it opens it for writing.
+    _logged.update(read.keys() - _read.keys())
+    _read.update({path: read[path] for path in read.keys() - _changed - _made})
 
 
 def _await_later_dates(than_ns: int) -> None:
@@ -210,15 +242,26 @@ def _note_cleared(path: str, *, is_rewritten: bool) -> None:
         _cleared.setdefault(path, (written_ns, is_rewritten))
 
 
-@functools.cache
 def watch() -> None:
     """Follow the process's files from now on."""
-    events, is_finalizing = _EVENTS, sys.is_finalizing  # The hook outlives this module's globals.
+    _note_logged()
+    # A child may be given a copy of `os.environ`.
+    os.environ.update(filter(None, [_native.file_log_variable()]))
+    _add_hook()
+
+
+@functools.cache
+def _add_hook() -> None:
+    # The hook outlives this module's globals.
+    events, is_finalizing = _EVENTS.union(listings.EVENTS), sys.is_finalizing
 
     def hear(event: str, arguments: tuple[Any, ...]) -> None:
         if event in events and not is_finalizing():
             # An error here would become that of the program's call.
             with contextlib.suppress(OSError, TypeError, ValueError):
-                _note(event, arguments)
+                if event in _EVENTS:
+                    _note(event, arguments)
+                else:
+                    listings.note_event(event, arguments, sys._getframe().f_back)
 
     sys.addaudithook(hear)

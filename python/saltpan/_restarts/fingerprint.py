@@ -375,6 +375,8 @@ def _identity(value: Any) -> int:
 
 def _position(file: Any) -> int | None:
     """How far a file has been read or written, if a restart would open it at its start again."""
+    if not file.closed and file.seekable() and file.writable():
+        file.flush()  # What a committed step has written must outlive the process.
     if file.closed or not file.seekable() or "a" in str(getattr(file, "mode", "")):
         return None
     return None if getattr(file, "name", "") in ("<stdout>", "<stderr>") else int(file.tell())

@@ -12,7 +12,8 @@ use saltpan_proto::codec;
 use saltpan_proto::team::Progress;
 use serde::de::DeserializeOwned;
 
-use super::inputs::{Inputs, Opening};
+use super::inputs::{Details, Inputs, Opening};
+use super::outputs::Outputs;
 use super::overtaking::PastReads;
 use super::pins::Changes;
 use super::targets::Targets;
@@ -24,6 +25,22 @@ use crate::{
 
 /// What one rank keeps from step to step.
 pub type State = BTreeMap<String, Vec<u8>>;
+
+/// What the library itself keeps in a rank's state, under a key that no program can give.
+pub(super) type Notes = (Details, Outputs);
+const NOTES_KEY: &str = "\0notes";
+
+/// A rank's part of a checkpoint.
+pub(super) fn encode_state(
+    state: &State,
+    trail: &Trail,
+    inputs: &Inputs,
+    notes: &Notes,
+) -> Vec<u8> {
+    let mut state = state.clone();
+    state.insert(NOTES_KEY.into(), codec::encode(notes).to_vec());
+    codec::encode(&(state, trail, inputs)).to_vec()
+}
 
 /// The most that one rank's [`State`] may take.
 pub const MAX_STATE_BYTES: usize = 1 << 20;
@@ -104,9 +121,11 @@ impl Checkpoint {
         self.words(0).map(|[loops, steps, total_steps]| Progress { loops, steps, total_steps })
     }
 
-    pub fn state(&self, rank: u32) -> Result<(State, Option<Trail>, Inputs)> {
+    pub fn state(&self, rank: u32) -> Result<(State, Option<Trail>, Inputs, Notes)> {
         let rest = &mut &self.entry(u64::from(rank) + 1)?[..];
-        Ok((take(rest)?.unwrap_or_default(), take(rest)?, take(rest)?.unwrap_or_default()))
+        let mut state: State = take(rest)?.unwrap_or_default();
+        let notes = take(&mut &state.remove(NOTES_KEY).unwrap_or_default()[..])?;
+        Ok((state, take(rest)?, take(rest)?.unwrap_or_default(), notes.unwrap_or_default()))
     }
 
     pub fn reads(&self) -> Result<(PastReads, Option<(Changes, Targets)>)> {

@@ -11,9 +11,10 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use saltpan_proto::team::{Note, TeamCall};
 
 use super::fence::Fence;
-use super::rules::rules;
+use super::inputs::Aspect;
+use super::rules::{Rules, rules};
 use super::seat::Seat;
-use super::{environment, inputs, overtaking, pins, targets};
+use super::{descendants, environment, file_log, inputs, overtaking, pins, targets};
 use crate::per_process::PerProcess;
 use crate::{
     ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Intent, Pool, Reason,
@@ -51,15 +52,30 @@ fn digest(batch: TxnId) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(batch) | 1
 }
 
+/// The rules of the rank that this process is, or works for.
+fn standing() -> &'static Rules {
+    descendants::of_rank().unwrap_or_else(rules)
+}
+
+fn is_repeatable() -> bool {
+    [rules(), standing()].iter().any(|it| it.repeatable_depth.load(SeqCst) > 0)
+}
+
+fn change_rules(change: impl FnMut(&Rules)) {
+    [Some(rules()), descendants::shown()].into_iter().flatten().for_each(change);
+}
+
 /// Until [`end_repeatable`], the program vouches that its changes do no harm if they are made twice,
 /// and that its reads may see later steps then. It applies to all threads, and may be nested.
 pub fn begin_repeatable() {
-    rules().repeatable_depth.fetch_add(1, SeqCst);
+    change_rules(|it| _ = it.repeatable_depth.fetch_add(1, SeqCst));
+    file_log::mark_repeatable(true);
 }
 
 /// Ends the latest [`begin_repeatable`].
 pub fn end_repeatable() {
-    let _ = rules().repeatable_depth.fetch_update(SeqCst, SeqCst, |depth| depth.checked_sub(1));
+    change_rules(|it| _ = it.repeatable_depth.fetch_update(SeqCst, SeqCst, |n| n.checked_sub(1)));
+    file_log::mark_repeatable(false);
 }
 
 pub(super) fn note_team(seat: Option<Arc<Seat>>) {
@@ -76,7 +92,7 @@ pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
 
 /// From now on, changes outside a step are refused. Fails if there has been one.
 pub(super) fn start_steps() -> Result<()> {
-    rules().uses_steps.store(true, SeqCst);
+    change_rules(|it| it.uses_steps.store(true, SeqCst));
     match rules().has_changed_outside.load(SeqCst) {
         true => Err(not_repeatable("this program changed the pool before its first step")),
         false => Ok(()),
@@ -84,7 +100,7 @@ pub(super) fn start_steps() -> Result<()> {
 }
 
 pub(super) fn set_step(batch: Option<TxnId>) {
-    rules().step.store(batch.map_or(0, digest), SeqCst);
+    change_rules(|it| it.step.store(batch.map_or(0, digest), SeqCst));
 }
 
 /// Whether a transaction of the step has yet to end. The step would commit without its writes.
@@ -100,8 +116,8 @@ fn not_repeatable(what: &str) -> Error {
 }
 
 fn admit(what: &str) -> Result<()> {
-    if rules().repeatable_depth.load(SeqCst) == 0 && !IS_EXEMPT.get() {
-        if rules().uses_steps.load(SeqCst) {
+    if !is_repeatable() && !IS_EXEMPT.get() {
+        if standing().uses_steps.load(SeqCst) {
             return Err(not_repeatable(&format!("this {what} is no part of a step")));
         }
         rules().has_changed_outside.store(true, SeqCst);
@@ -117,8 +133,8 @@ fn may_restart() -> bool {
 /// Whether a restart could repeat a read that is made now, with no leave to see newer values. A
 /// version from before this attempt was chosen by the program, which chooses it again.
 fn watches_reads(at: Option<Version>) -> bool {
-    rules().step.load(SeqCst) == 0
-        && rules().repeatable_depth.load(SeqCst) == 0
+    standing().step.load(SeqCst) == 0
+        && !is_repeatable()
         && !IS_EXEMPT.get()
         && may_restart()
         && at.zip(any_fence()).is_none_or(|(at, fence)| at >= fence.version)
@@ -136,7 +152,7 @@ pub fn admit_length_read(
         pins::note_read(place, array, name, &[overtaking::WHOLE])?;
         match place == overtaking::loops() {
             true => inputs::note_value(what(), rows, array.0),
-            false => inputs::check_value(place, &what(), rows, array.0)?,
+            false => inputs::check_value(place, (name, Aspect::Length), &what(), (rows, array.0))?,
         }
     }
     if watches_reads(at) {
@@ -149,26 +165,31 @@ pub fn admit_length_read(
 }
 
 /// The program looks up an attribute, which has this text or none. Fails if a step has changed it
-/// since the first run did so.
+/// since the first run did so. If it comes from a snapshot, [`note_pin`] may have given that a place.
 pub fn admit_attribute_read(
     (owner, name): (ArrayId, &str),
     key: &str,
     value: Option<&str>,
+    place: Option<u64>,
 ) -> Result<()> {
-    if watches_reads(None) {
+    let what = format!("the attribute {key} of {name:?}");
+    let value = inputs::digest(&(name, key, value));
+    if let Some(place) = watched_pin(place).filter(|&place| place != overtaking::loops()) {
+        inputs::check_value(place, (name, Aspect::Attributes), &what, (value, value))?;
+    } else if watches_reads(None) {
         overtaking::note_attribute_read(owner, key)?;
-        let what = format!("the attribute {key} of {name:?}");
-        inputs::note_attribute(what, inputs::digest(&(name, key, value)));
+        inputs::note_attribute(what, value);
     }
     Ok(())
 }
 
 /// The program has changed an attribute.
 pub fn note_attribute_change((owner, name): (ArrayId, &str), key: &str, value: Option<&str>) {
-    if rules().step.load(SeqCst) != 0 {
+    if standing().step.load(SeqCst) != 0 {
         overtaking::note_attribute_change(owner, key);
     } else if may_restart() {
         inputs::note_own_change(inputs::digest(&(name, key, value)), overtaking::loops());
+        inputs::note_own_change(inputs::any_attribute_of(name), overtaking::loops());
     }
 }
 
@@ -219,7 +240,7 @@ pub fn admit_pinned_read(
 
 /// The place of a snapshot that is read, unless the read has leave to see newer values.
 fn watched_pin(place: Option<u64>) -> Option<u64> {
-    place.filter(|_| rules().repeatable_depth.load(SeqCst) == 0)
+    place.filter(|_| !is_repeatable())
 }
 
 /// The program looks up a key of its state that a step has set, or that has no value. Fails if a
@@ -253,7 +274,7 @@ pub(crate) fn begin(
     call: impl FnOnce(BeginOptions) -> Result<Transaction>,
 ) -> Result<Transaction> {
     let writes = ranges.iter().any(|(range, _)| range.intent.writes());
-    if options.batch.is_some_and(|batch| digest(batch) == rules().step.load(SeqCst)) {
+    if options.batch.is_some_and(|batch| digest(batch) == standing().step.load(SeqCst)) {
         let txn = call(options).map_err(explain)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
@@ -284,7 +305,7 @@ pub(crate) fn begin(
     }
     if may_restart() && !IS_EXEMPT.get() {
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
-            if rules().step.load(SeqCst) != 0 {
+            if standing().step.load(SeqCst) != 0 {
                 overtaking::note_range_in_step(&range.intent, opened);
             } else if range.intent.writes() {
                 inputs::note_own_change(opened.array.id.0, overtaking::loops());

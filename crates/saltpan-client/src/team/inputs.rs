@@ -23,6 +23,9 @@ use crate::{ArrayId, Index, Pool, Reason, Result, Transaction, Version, lock};
 
 /// So many inputs are kept one by one. The others share a digest.
 const MAX_LISTED: usize = 256;
+/// So many more are kept by short digests, and so many of the arrays and groups of snapshots.
+const MAX_BRIEF: usize = 2048;
+const MAX_PINNED: usize = 1024;
 /// A stretch's reads of one array are compared by their bytes up to these limits, and else by version.
 const MAX_READS: usize = 256;
 const MAX_HASHED_BYTES: u64 = 1 << 20;
@@ -48,6 +51,37 @@ pub(super) struct Inputs {
     listed: BTreeMap<u64, Seen>,
     /// The first stretch that has others, the sum of their digests, and their oldest version.
     rest: Option<(u64, Seen)>,
+}
+
+/// An array or a group of a nameless snapshot that the program holds.
+pub struct Pinned {
+    /// The stretch in which the snapshot was taken.
+    pub place: u64,
+    /// Its name.
+    pub name: String,
+    /// Its id, its length, and digests of its attributes and of those that give its values their meaning.
+    pub aspects: [u64; 4],
+}
+
+/// In the order of [`Pinned::aspects`].
+#[derive(Clone, Copy)]
+pub(super) enum Aspect {
+    Id,
+    Length,
+    Attributes,
+    Meaning,
+}
+
+/// The aspects of what snapshots have, by name and stretch. `None` has the sums of all, if some are left out.
+type Descriptions = BTreeMap<Option<u32>, [u32; 4]>;
+
+/// What the checkpoint keeps for each rank, beside its [`Inputs`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Details {
+    /// Inputs that are not listed. Unless this is empty or full, it has them all.
+    brief: BTreeMap<u64, u32>,
+    /// As the first attempt had them. No step may have used them yet.
+    pinned: Descriptions,
 }
 
 /// What the record keeps of all ranks, from before the first step of the latest loop.
@@ -106,6 +140,12 @@ struct Local {
     /// Those of the present stretch, by the words for them.
     pending: BTreeMap<String, Input>,
     inputs: Inputs,
+    details: Details,
+    /// Whether the earlier attempts have kept each of their inputs apart.
+    has_all_apart: bool,
+    /// As this process has them.
+    pinned: Descriptions,
+    next_pinned: Vec<Pinned>,
     /// This process's own sum of the inputs that are not listed.
     rest: u64,
     /// That of the earlier attempts.
@@ -132,14 +172,26 @@ fn advice(what: &str) -> String {
     )
 }
 
-pub(super) fn restore(inputs: Inputs, opening: Opening) {
+pub(super) fn restore(inputs: Inputs, details: Details, opening: Opening) {
     let mut local = local();
-    (local.inputs, local.opening) = (inputs, opening);
+    local.has_all_apart = inputs.rest.is_none() || (1..MAX_BRIEF).contains(&details.brief.len());
+    (local.inputs, local.details, local.opening) = (inputs, details, opening);
 }
 
 /// What to commit.
-pub(super) fn recorded() -> Inputs {
-    local().inputs.clone()
+pub(super) fn recorded() -> (Inputs, Details) {
+    let local = local();
+    (local.inputs.clone(), local.details.clone())
+}
+
+/// The program is about to enter a loop, and holds these.
+pub fn set_pinned(all: Vec<Pinned>) {
+    local().next_pinned = all;
+}
+
+/// Stands for a change to any attribute of an array or a group.
+pub(super) fn any_attribute_of(name: &str) -> u64 {
+    digest(&("attributes", name))
 }
 
 /// The job makes a change outside its steps: to an array, given its id, or to a value.
@@ -203,7 +255,13 @@ pub(super) fn check_range(
     let (what, mut input) = Input::of_array(txn, position);
     input.ranges.insert(0, (index.clone(), None));
     let (key, is_repeated) = (digest(&(&what, stretch)), stretch < local().repeated);
-    if is_repeated && input.has_changed(pool, (key, ANY_SNAPSHOT), stretch)? {
+    let name = &txn.ranges()[position].array.spec.name;
+    let is_other = |aspect| local().is_pinned_otherwise(stretch, (name, aspect), input.change);
+    if is_repeated
+        && (is_other(Aspect::Id)
+            || is_other(Aspect::Meaning)
+            || input.has_changed(pool, (key, ANY_SNAPSHOT), stretch)?)
+    {
         return Err(Reason::NotRepeatable.error(advice(&what)));
     }
     // The version to compare with stays that of the first attempt's snapshot.
@@ -212,9 +270,17 @@ pub(super) fn check_range(
 }
 
 /// A value is read through such a snapshot.
-pub(super) fn check_value(stretch: u64, what: &str, value: u64, change: u64) -> Result<()> {
+pub(super) fn check_value(
+    stretch: u64,
+    of: (&str, Aspect),
+    what: &str,
+    (value, change): (u64, u64),
+) -> Result<()> {
     let (key, mut local) = (digest(&(what, stretch)), local());
-    let is_other = local.inputs.listed.get(&key).is_some_and(|it| it.digest != value);
+    let is_other = match local.inputs.listed.get(&key) {
+        Some(then) => then.digest != value,
+        None => local.is_pinned_otherwise(stretch, of, change),
+    };
     if is_other && stretch < local.repeated && !local.opening.explains(change, stretch) {
         return Err(Reason::NotRepeatable.error(advice(what)));
     }
@@ -228,6 +294,7 @@ pub(super) fn end_stretch(
     stretch: u64,
     (is_repeated, is_behind): (bool, bool),
 ) -> Result<Option<String>> {
+    local().describe_pinned(is_repeated, is_behind);
     let pending = std::mem::take(&mut local().pending);
     for (what, mut input) in pending {
         let key = digest(&(&what, stretch));
@@ -246,12 +313,17 @@ pub(super) fn end_stretch(
             }
             add(&mut local.unreported.attributes, key, input.change);
         }
+        let is_other =
+            local.details.brief.get(&key).is_some_and(|&it| it != input.seen.digest as u32);
+        if is_repeated && is_other && !local.opening.explains(input.change, stretch) {
+            return Ok(Some(advice(&what)));
+        }
         local.keep(key, input.seen, stretch);
     }
-    let Local { inputs, rest, repeated, .. } = &mut *local();
+    let Local { inputs, rest, repeated, has_all_apart, .. } = &mut *local();
     *repeated += u64::from(is_repeated);
     if let Some((_, seen)) = inputs.rest.as_mut().filter(|_| !is_behind) {
-        if is_repeated && seen.digest != *rest {
+        if is_repeated && !*has_all_apart && seen.digest != *rest {
             return Ok(Some(advice("one of many arrays, attributes or files")));
         }
         seen.digest = *rest;
@@ -259,7 +331,52 @@ pub(super) fn end_stretch(
     Ok(None)
 }
 
+fn pinned_key(name: &str, stretch: u64) -> Option<u32> {
+    Some(digest(&(name, stretch)) as u32)
+}
+
 impl Local {
+    /// Takes in `next_pinned`. What an earlier attempt has described stays as it was then.
+    fn describe_pinned(&mut self, is_repeated: bool, is_behind: bool) {
+        self.pinned.clear();
+        for Pinned { place, name, aspects } in std::mem::take(&mut self.next_pinned) {
+            let key = pinned_key(&name, place);
+            self.pinned.insert(key, aspects.map(|it| digest(&it) as u32));
+        }
+        if self.pinned.len() > MAX_PINNED {
+            let sum = |at: usize| self.pinned.values().fold(0, |sum, it| it[at].wrapping_add(sum));
+            self.pinned.insert(None, std::array::from_fn(sum));
+        }
+        // While it skips loops, a restart has yet to take the later snapshots.
+        if is_behind {
+            return;
+        }
+        let mut first = std::mem::take(&mut self.details.pinned);
+        if !is_repeated {
+            first.remove(&None);
+        }
+        let kept = self.pinned.iter().take(MAX_PINNED);
+        self.details.pinned =
+            kept.map(|(key, now)| (*key, *first.get(key).unwrap_or(now))).collect();
+    }
+
+    /// Whether a snapshot has something else than the first attempt's had, by no change of the job's own.
+    fn is_pinned_otherwise(
+        &self,
+        stretch: u64,
+        (name, aspect): (&str, Aspect),
+        change: u64,
+    ) -> bool {
+        let change = match aspect {
+            Aspect::Id | Aspect::Length => change,
+            Aspect::Attributes | Aspect::Meaning => any_attribute_of(name),
+        };
+        let both = |key| self.details.pinned.get(&key).zip(self.pinned.get(&key));
+        let found = both(pinned_key(name, stretch)).or_else(|| both(None));
+        found.is_some_and(|(then, now)| then[aspect as usize] != now[aspect as usize])
+            && !self.opening.explains(change, stretch)
+    }
+
     /// False if there is no room.
     fn list(&mut self, key: u64, seen: Seen) -> bool {
         let listed = &mut self.inputs.listed;
@@ -271,6 +388,9 @@ impl Local {
 
     fn keep(&mut self, key: u64, seen: Seen, stretch: u64) {
         if !self.list(key, seen) {
+            if self.details.brief.len() < MAX_BRIEF {
+                self.details.brief.entry(key).or_insert(seen.digest as u32);
+            }
             let (first, rest) = self.inputs.rest.get_or_insert((stretch, Seen::default()));
             if stretch >= *first {
                 rest.version = rest.version.or(seen.version);

@@ -4,16 +4,19 @@
 //! rank's state. That commit is conditional on the job's `record`, which a launcher changes before it
 //! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
 //! what a restart would do twice, and reads that it would answer otherwise (`overtaking`, `pins`, `inputs`).
-//! A restart must also enter the same loops (`trail`), find the same arrays (`targets`), and have
-//! the same [`Variables`].
+//! A restart must also enter the same loops (`trail`), find the same arrays (`targets`), have
+//! the same [`Variables`], and clear no file that steps have written (`outputs`).
 
 mod channel;
 mod checkpoint;
+mod descendants;
 mod environment;
 mod exit;
 mod fence;
+mod file_log;
 pub(crate) mod guard;
 mod inputs;
+mod outputs;
 mod overtaking;
 mod pins;
 pub mod record;
@@ -36,10 +39,12 @@ pub use self::checkpoint::{MAX_STATE_BYTES, State};
 use self::environment::Origin;
 pub(crate) use self::environment::label;
 pub use self::environment::{may_restart, rank_variables, slurm_step};
+pub use self::file_log::{FileEvent, follow_files, take_file_events};
 pub use self::guard::{
     admit_attribute_read, admit_key_read, admit_length_read, admit_pinned_read, begin_repeatable,
     end_repeatable, note_attribute_change, note_input, note_own_input, note_pin, watches_inputs,
 };
+pub use self::inputs::{Pinned, set_pinned};
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;
 pub use self::steps::{Step, Variables};
@@ -68,6 +73,7 @@ impl Team {
             return Ok(team);
         }
         let Origin { rank, team, keeping } = Origin::of_this_process()?;
+        follow_files();
         let size = team.size;
         let mut channel = Channel::join(pool.filter(|_| !keeping.has_launcher()), team, rank)?;
         guard::note_team(channel.seat());

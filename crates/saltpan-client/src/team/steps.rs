@@ -16,7 +16,7 @@ use super::overtaking::{self, Report, Watch};
 use super::record::{Fence, Phase, Record};
 use super::requeue::Run;
 use super::trail::Trail;
-use super::{exit, guard};
+use super::{exit, guard, outputs};
 use crate::interrupt::WaitLimit;
 use crate::{
     Error, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId, Version,
@@ -96,6 +96,8 @@ pub(super) struct Steps {
     /// What this rank has yet to have rank 0 say, and what rank 0 has said.
     warning: Option<String>,
     warned: BTreeSet<String>,
+    /// False if a restart would clear a file that steps have written.
+    keeps_files: bool,
     progress: Progress,
     keeping: Keeping,
     /// With the version of the checkpoint that this rank last read or, as rank 0, wrote.
@@ -122,6 +124,7 @@ impl Steps {
             refusal: None,
             warning: None,
             warned: BTreeSet::new(),
+            keeps_files: true,
             progress: Progress::default(),
             keeping,
             fence: None,
@@ -162,7 +165,7 @@ impl Steps {
         let progress = checkpoint.progress()?;
         fence.is_restart |= progress.total_steps > 0;
         guard::set_fence(fence);
-        let mut seen = Inputs::default();
+        let (mut seen, mut notes) = (Inputs::default(), checkpoint::Notes::default());
         if progress.total_steps > 0 {
             if let Keeping::Launcher { team, .. } = &self.keeping {
                 let plan = Record::parse_own(pool.open(checkpoint.path())?)?.plan;
@@ -171,13 +174,15 @@ impl Steps {
                 }
             }
             exit::set_behind(true);
-            (self.committed_state, self.first_trail, seen) = checkpoint.state(channel.rank)?;
+            (self.committed_state, self.first_trail, seen, notes) =
+                checkpoint.state(channel.rank)?;
             let (reads, changes) = checkpoint.reads()?;
             let moment = (progress, checkpoint.last_change());
             self.watch = overtaking::restore(reads, changes.unwrap_or_default(), moment)?;
         }
         self.opening = checkpoint.opening()?;
-        inputs::restore(seen, self.opening.clone());
+        inputs::restore(seen, notes.0, self.opening.clone());
+        outputs::restore(notes.1);
         (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
         Ok(())
     }
@@ -272,8 +277,12 @@ impl Steps {
             let compared = inputs::end_stretch(&channel.pool()?, self.loops - 1, standing);
             // The loop has been counted, so it cannot be entered again.
             let compared = compared.map_err(|it| self.refusal.insert(guard::report(it)).clone());
-            if let Some(problem) = compared? {
+            flush_files();
+            if let Some(problem) = compared?.or_else(|| outputs::enter_loop(self.loops)) {
                 return Err(self.refuse(&problem));
+            }
+            if let Some(doubt) = (has_run && !is_over).then(outputs::doubt).flatten() {
+                self.warn(channel.rank, &doubt);
             }
         }
         self.position = if is_over { Position::Ended } else { Position::Entered };
@@ -299,6 +308,7 @@ impl Steps {
     }
 
     fn end_loop(&mut self) -> Result<()> {
+        outputs::leave_loop();
         self.position = Position::Outside;
         if self.count > 0 && self.state != self.committed_state {
             return Err(Reason::NotRepeatable.error(
@@ -309,6 +319,7 @@ impl Steps {
     }
 
     pub fn leave_loop(&mut self, channel: &mut Channel) {
+        outputs::leave_loop();
         match self.position {
             Position::Open(step) => {
                 self.position = Position::Abandoned(step.number);
@@ -336,6 +347,7 @@ impl Steps {
     }
 
     fn advance(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
+        self.check_files(channel, finishes)?;
         let vote = codec::encode(&self.vote(finishes)?);
         exit::flush_output();
         let votes = channel.exchange(Op::Gather, &vote)?;
@@ -372,8 +384,30 @@ impl Steps {
         Ok(())
     }
 
+    /// Takes in the open step's files. Fails if this restart has cleared those of committed steps.
+    fn check_files(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
+        let Position::Open(step) = self.position else { return Ok(()) };
+        if self.may_be_restarted() {
+            flush_files();
+            match outputs::end_step(finishes || step.number + 1 == self.count) {
+                Ok(problem) => {
+                    self.keeps_files = problem.is_none();
+                    problem.inspect(|it| self.warn(channel.rank, it));
+                }
+                Err(problem) => {
+                    self.leave_loop(channel);
+                    exit::set_uncommitted(None);
+                    return Err(self.refuse(&problem));
+                }
+            }
+        }
+        Ok(())
+    }
+
     fn vote(&mut self, finishes: bool) -> Result<Vote> {
-        let state = codec::encode(&(&self.state, &self.trail, inputs::recorded())).to_vec();
+        let (seen, details) = inputs::recorded();
+        let notes = (details, outputs::recorded());
+        let state = checkpoint::encode_state(&self.state, &self.trail, &seen, &notes);
         let problem = match self.position {
             Position::Outside => return Err(no_step()),
             Position::Abandoned(step) => exit::abandoned(step),
@@ -390,8 +424,8 @@ impl Steps {
                     }
                 }
                 let place = (self.loops, self.count, self.progress);
-                let may_restart =
-                    matches!(self.variables, Variables::Checked | Variables::Declared);
+                let may_restart = self.keeps_files
+                    && matches!(self.variables, Variables::Checked | Variables::Declared);
                 let (warning, report) = (self.warning.take(), Report::take());
                 let opening = Opening::take();
                 return Ok(Vote { place, finishes, may_restart, warning, state, report, opening });
@@ -486,6 +520,12 @@ fn for_run<T: Serialize + serde::de::DeserializeOwned>(
     from_rank_0(channel, Op::Broadcast { root: 0 }, || {
         work(Run::of_this_process(&pool, job, size)?)
     })
+}
+
+fn flush_files() {
+    if outputs::may_hold_files() {
+        exit::flush_files();
+    }
 }
 
 fn no_step() -> Error {
