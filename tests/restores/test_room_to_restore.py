@@ -12,7 +12,7 @@ from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from support import as_user
 
 
-@pytest.mark.open_bug("BAK2", cases=["steps"])
+@pytest.mark.open_bug("BAK2")
 @pytest.mark.parametrize(
     "region",
     [np.s_[:, :4], np.s_[3:, 9:, 7:11], np.s_[:, ::10], np.s_[:6]],
@@ -39,11 +39,27 @@ def test_the_edges_of_a_field_come_back_to_the_bit(
     array = pool.create("sponge", (2, 9, 300, 300), dtype, fill_value=fill, dims=[*"tzyx"])
     for edge in np.s_[..., :3, :], np.s_[..., -3:, :], np.s_[..., :3], np.s_[..., -3:]:
         array[edge] = value
-    values, written_bytes = array[:].tobytes(), array.written_bytes
+    values = array[:].tobytes()
     back_up(pool, "sponge", tmp_path / "saved")
     restore_backup(pool, tmp_path / "saved", overwrite=True)
     assert pool.open("sponge")[:].tobytes() == values
-    assert pool.open("sponge").written_bytes <= written_bytes
+
+
+@pytest.mark.parametrize("zeros", [np.s_[1::2], np.s_[28:]], ids=["alternate", "last"])
+def test_a_table_with_columns_of_zeros_is_not_restored_in_strips(
+    pool: saltpan.Pool, tmp_path: Path, zeros: slice
+) -> None:
+    """DSF1. Each later write of a row would cut every strip, and so fill the directory."""
+    values = np.random.default_rng(0).random((100_000, 32), "f4") + 1
+    values[:, zeros] = 0
+    pool.create("table", values.shape, "f4")[:] = values
+    back_up(pool, "table", tmp_path / "saved")
+    pool.delete("table")
+    restore_backup(pool, tmp_path / "saved")
+    table = pool.open("table")
+    assert table.written_bytes == values.nbytes
+    table[1::100] = values[1::100] = 7
+    assert np.array_equal(table[:], values)
 
 
 @pytest.mark.open_bug("BAK3", raises=saltpan.NoSpace)

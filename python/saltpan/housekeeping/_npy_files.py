@@ -20,7 +20,6 @@ from saltpan._crew import Crew, Work, write_span
 from saltpan._encoding import has_descr
 from saltpan._indexing import Tiling, slabs
 from saltpan.array import Array
-from saltpan.housekeeping import _boxes
 
 _SLAB_BYTES = 4 << 20
 """A backup's checksums depend on this."""
@@ -129,18 +128,10 @@ def load(array: Array, shape: Sequence[int], file: BinaryIO, offset: int, jobs: 
         size = math.prod(part) * item_bytes
         data = os.pread(file.fileno(), size, offset + start)
         if len(data) == size and data != fill * math.prod(part):
-            values = np.frombuffer(data, array.dtype).reshape(part)
-            for box in _boxes.to_write(values, fill):
-                array[(*_within(slab, box), ...)] = values[box] if box else values
+            array[(*slab, ...)] = np.frombuffer(data, array.dtype).reshape(part)
         return zlib.crc32(data)
 
     return _checksum(shape, item_bytes, load_slab, jobs)
-
-
-def _within(slab: Slab, box: _boxes.Box) -> _boxes.Box:
-    """The place in its array of a box of a slab."""
-    pairs = zip(slab, box, strict=False)
-    return *(slice(at.start + it.start, at.start + it.stop) for at, it in pairs), *box[len(slab) :]
 
 
 def checksum_of(array: Array, shape: Sequence[int]) -> str:
