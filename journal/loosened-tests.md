@@ -378,3 +378,21 @@ A model that made none of them read each, and put back what it could.
 | The tree's model | Skips the top of a subtree that is unchanged below | Kept. The top is compared where it is reported as unchanged itself. |
 
 Still loose: most fault tests run with `SALTPAN_RESTART_WAIT=0`, though the checkers do not; the five-node model check is not in CI; and the judge takes any committed write for the cause of a release.
+
+## From `406616a7` to `da8135c3`
+
+A model that wrote none of these changes judged them. The verdicts come from reading: neither form was run.
+
+| Test | Was the old form wrong? | Verdict on the new one |
+|---|---|---|
+| `the_lead_is_not_passed_round_if_whoever_has_it_seems_slow` (CON60) | Yes: resends fell in step with the stutter, so the leader was deaf. | **Weaker alone**: its author found that it passes without the fix. The slow disk's test has the same bound, and is the fix's only guard. |
+| The simulation's checker (REC27) | Yes: it accepted a dropped write. | Stricter, since that commit now fails. Its excuse is a little wide: any `BadValue` of such a batch, even if the part's end call came after the batch's. |
+| The record's judge and client | Yes: they lacked two deliberate refusals. | **Wider than the product.** A part's `ValueError` is excused by any append that its batch declared for that array, even a later or refused one. A `write` past the end excuses a refusal even if it has rows and stores none. Values are judged as before, and 10 s is stricter. |
+| The record's gardener | Yes: it lacked a rule on restored modes. | As strict: it still predicts one mode. |
+| `a_copy_whose_gaps_have_no_room_stops_the_program`, deleted | Yes: it required CL84. | **Less is covered.** The refusal is still in `mpi/shadow.rs`, and no test names it. |
+| "netCDF output"; "file after many others" | Outdated by better refusals. | As strict on the job. **Less is covered**: the first no longer reaches the check of `v`, and no test names the refusal for "one of many". |
+| The killed mount (FIL3) | It stopped at the first error. | Stricter, but **skipped before Linux 6.9**, where the old form ran. |
+| Slurm's cluster | No. The hook is now a prolog too. | The same assertions. Only one new scenario runs without the prolog. |
+| `tests.history.wide`; thirty sweeps; patches; the one-minute wait | They had been loosened. | Stricter. |
+| Stand-ins' offers; a first drive; views that come back; a large reduction; `apart.c`; `threads.c`; a restored template | Some allowed a bug. | Stricter. |
+| Hidden names; "output named by a listing"; the directory's lengths; the numbers of two interfaces | Their set-up was outdated. | As strict. |
