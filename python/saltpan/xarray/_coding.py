@@ -8,6 +8,7 @@ they give is decoded again, as a reader would, and must equal what was given.
 from __future__ import annotations
 
 import contextlib
+import re
 from dataclasses import dataclass
 from typing import Any, Literal
 
@@ -193,7 +194,7 @@ class Codec:
         marks = [np.ravel(encoding.pop(key))[0] for key in _cf.MARKS if key in encoding]
         encoding |= {"dtype": self.dtype, "_FillValue": marks[0] if marks else None}
         if " since " in str(encoding.get("units")):
-            encoding.setdefault("calendar", "standard")  # xarray would write another than it reads.
+            encoding["calendar"] = self._calendar_for(values)
         if values.dtype.kind in "iu" and self._is_packed():
             values = values.astype(float)
         elif values.dtype.kind == "f" and (self._is_packed() or self.dtype.itemsize > 4):
@@ -201,6 +202,18 @@ class Codec:
         variable = xr.Variable("element", values, encoding=encoding)
         encoded = conventions.encode_cf_variable(variable, name=self.path)
         return np.asarray(encoded.values).astype(self.dtype, copy=False)
+
+    def _calendar_for(self, dates: NDArray[Any]) -> str:
+        """The one to count in. If none is named, xarray would write another than it reads.
+
+        In the standard one it refuses NumPy's dates if all are missing, or one is before 1582.
+        NumPy's own calendar gives the same counts from any later reference date.
+        """
+        year = re.search(r" since +(\d{4})", str(self.attrs["units"]))
+        counts_alike = year and int(year[1]) > 1582 and "calendar" not in self.attrs
+        if dates.dtype.kind == "M" and (counts_alike or np.isnat(dates).all()):
+            return "proleptic_gregorian"
+        return str(self.attrs.get("calendar", "standard"))
 
     def _convert_strings(self, values: NDArray[Any]) -> NDArray[Any]:
         values = _without_gaps(values, self.attrs.get("_FillValue", ""))
