@@ -84,3 +84,35 @@ def test_files_of_one_step_are_matched_with_their_repeats(pool, tmp_path, make, 
     files = save(tmp_path, *(make(np.array([it]), value) for value in (0, 100) for it in hours))
     import_files(pool, files, "run", along="time", overlap="last")
     assert (pool.open("run/v")[:] - 100).tolist() == hours
+
+
+@pytest.mark.filterwarnings("ignore:time jumps")
+@pytest.mark.parametrize("units", ["days since 1900-01-01", "days"])
+@pytest.mark.parametrize(
+    "days",
+    [
+        [[43998, 43999], *([44000 + n / 96] for n in range(1, 9))],
+        [[60000.25], [60000.2617], [60001.3], [60002.4], [60003.3]],
+    ],
+)
+def test_close_steps_of_one_coding_stay_apart(pool, tmp_path, days, units):
+    """DSF2."""
+    files = save(tmp_path, *(run(np.float64(it), np.float32(it), units) for it in days))
+    import_files(pool, files, "run", along="time", overlap="first")
+    assert pool.open("run/v")[:].tolist() == np.concatenate(days).tolist()
+
+
+@pytest.mark.filterwarnings("ignore:.*goes backwards")
+@pytest.mark.parametrize("hours", [([12, 18], [0, 6, 12, 18]), ([0, 6, 12, 18], [6, 12, 18])])
+def test_a_day_that_starts_late_is_still_another_day(pool, tmp_path, hours):
+    """DSF3."""
+    files = save(tmp_path, *(run(it, it, "hours") for it in hours))
+    import_files(pool, files, "run", along="time", **BY_NAME)
+    assert pool.open("run/v")[:].tolist() == [*hours[0], *hours[1]]
+
+
+def test_numbers_that_may_be_a_restart_or_another_day_are_refused(pool, tmp_path):
+    """DSF3."""
+    files = save(tmp_path, *(run(it, it, "hours") for it in ([0, 6, 12], [6, 12, 18])))
+    with pytest.raises(ValueError, match="has no date, and repeats"):
+        import_files(pool, files, "run", along="time", **BY_NAME)

@@ -114,12 +114,15 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
         if dim in rules.from_name and any(dim in it.sizes and not it.is_stored for it in placed):
             named = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
         has_labels = bool(paths) and (
-            not named
-            or all(each.labels[dim][paths[0]].may_be_times for each in placed)
-            or (dim == lead and _counts_on(placed, dim, paths[0], is_series=is_series))
+            not named or all(each.labels[dim][paths[0]].may_be_times for each in placed)
         )
+        may_count_on = False
+        if paths and named and dim == lead and not has_labels:
+            ranked = sorted(named.ranks, key=named.ranks.__getitem__)
+            in_order = [it for it in placed if it.is_stored] + [sources[it] for it in ranked]
+            may_count_on = _counts_on(in_order, dim, paths[0], is_series=is_series)
         axis = None
-        if has_labels and not (rules.allow_repeats and dim == lead):
+        if (has_labels or may_count_on) and not (rules.allow_repeats and dim == lead):
             ranks = named.ranks if named else {}
             columns, rounded = _as_stored(sources, lengths, dim, paths, rules)
             axis = _by_labels(sources, columns, dim, ranks, is_series=is_series)
@@ -131,6 +134,12 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
                 raise ValueError(
                     f"the files' names put them at new steps of {dim!r}, and their times repeat; "
                     "pass `--allow-repeats` to go by the names, or leave out `--from-name`"
+                )
+            if named and may_count_on and axis.length < named.length and not rules.overlap:
+                raise ValueError(
+                    f"{paths[0]!r} has no date, and repeats from file to file; if those are the "
+                    "same steps, pass `--overlap last` or `--overlap first`, and if it counts "
+                    "within each file, `--allow-repeats`"
                 )
             if not rules.overlap:
                 _check_steps_come_once(sources, axis, is_series=is_series)
@@ -193,13 +202,18 @@ def _identifying(sources: Sequence[Summary], dim: str) -> list[str]:
 
 
 def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bool) -> bool:
-    """Whether a coordinate with no date, such as plain seconds, runs through all the files.
+    """Whether a coordinate with no date, such as plain seconds, may run through these files.
 
-    One that starts alike in all of them counts within each.
+    Each then starts and ends later than the one before. Any other counts within each file.
     """
-    labels = sources[0].labels[dim][path]
-    is_elapsed = _cf.is_duration(str(labels.coding.attrs.get("units")))
-    return labels.is_numeric and (is_series or is_elapsed) and not _start_alike(sources, dim, path)
+    labels = [each.labels[dim][path] for each in sources]
+    is_elapsed = _cf.is_duration(str(labels[0].coding.attrs.get("units")))
+    if not (all(it.is_numeric for it in labels) and (is_series or is_elapsed)):
+        return False
+    spans = [it.numbers.real[[0, -1]] for it in labels if len(it.raw)]
+    # Files of different variables have the same span.
+    moves = [b - a for a, b in pairwise(spans) if is_series or (a != b).any()]
+    return bool(moves) and all((it > 0).all() for it in moves)
 
 
 def _start_alike(sources: Sequence[Summary], dim: str, path: str) -> bool:
@@ -301,7 +315,7 @@ def _by_labels(
     stored = columns[0] if sources[0].is_stored else None
     given = [it for it in dict.fromkeys(columns[sources[0].is_stored :]) if it]
     distinct = [it for it in dict.fromkeys(columns) if it]
-    ranked = _ranking.of_steps(distinct)
+    ranked = _ranking.of_steps(distinct, is_series=is_series)
     steps = dict(zip(distinct, ranked, strict=True))
     is_complete = not any(MISSING in steps[it] for it in given)
     if not (is_series or is_complete):

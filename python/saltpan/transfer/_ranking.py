@@ -17,8 +17,7 @@ from saltpan.transfer._labels import Labels, swapped
 Ranks = NDArray[np.int64]
 MISSING = -1
 _BLOCK_STEPS = 1 << 14
-_ASSUMED_STEP_NS = 16e9
-"""Two times alone show no step. Their round-off is then taken to be a second at most."""
+_SECOND_NS = 1e9
 
 
 def of_labels(files: Sequence[Labels], *, swap_days: bool = False) -> Ranks:
@@ -34,11 +33,11 @@ def of_labels(files: Sequence[Labels], *, swap_days: bool = False) -> Ranks:
     return np.array([ranks[it] for it in values], np.int64)
 
 
-def of_steps(files: Sequence[tuple[Labels, ...]]) -> list[Ranks]:
+def of_steps(files: Sequence[tuple[Labels, ...]], *, is_series: bool = False) -> list[Ranks]:
     """For each file. A step has a label in each of several variables, and is missing if any is."""
     first, *others = zip(*files, strict=True)
-    ranks = _merged(first)
-    for more in map(_merged, others):
+    ranks = _merged(first, is_series=is_series)
+    for more in (_merged(each, is_series=is_series) for each in others):
         ranks = _dense(ranks * len(more) + more, (ranks == MISSING) | (more == MISSING))
     return np.split(ranks, [*accumulate(len(each.raw) for each in first)][:-1])
 
@@ -65,14 +64,14 @@ def _dense(keys: NDArray[Any], is_missing: NDArray[np.bool_]) -> Ranks:
     return ranks
 
 
-def _merged(files: Sequence[Labels]) -> Ranks:
+def _merged(files: Sequence[Labels], *, is_series: bool) -> Ranks:
     """Labels of different files that differ only by their type, or in their last bits, are one."""
     ranks, are_floats = of_labels(files), [it.raw.dtype.kind == "f" for it in files]
     if len(files) < 2 or ranks.max(initial=0) < 1:
         return ranks
     if any(are_floats) and all(it.coding._clock for it in files):
         is_same = _are_one_time(files, ranks)
-    elif all(are_floats):
+    elif all(are_floats) and not (is_series and len({it.raw.dtype for it in files}) == 1):
         numbers = [it.numbers.real[~np.isnan(it.numbers)] for it in files]
         spacings = np.concatenate([abs(np.diff(each)) for each in numbers])
         values = np.unique(np.concatenate(numbers))
@@ -88,24 +87,34 @@ def _are_one_time(files: Sequence[Labels], ranks: Ranks) -> NDArray[np.bool_]:
     """For each rank but the last, whether the next is the same time, rounded otherwise.
 
     A time's error is that of its count from its own file's date. As on a grid, two whole numbers
-    are never the same, nor two times that are apart by much of a step.
+    are never the same, nor two times that are apart by much of a step. One coding rounds a time in
+    one way, so two of its labels are the same only within a second.
     """
     count, step_ns = ranks.max() + 1, np.inf
     times, errors_ns = np.zeros(count, complex), np.zeros(count, "f4")
+    codings, kinds = np.zeros(count, "i4"), dict[object, int]()
     for file, end in zip(files, accumulate(len(it.raw) for it in files), strict=True):
+        kind = kinds.setdefault((file.raw.dtype, file.coding._clock), len(kinds))
         own = ranks[end - len(file.raw) : end]
         for at in range(0, len(own), _BLOCK_STEPS):
             block = slice(at, at + _BLOCK_STEPS + 1)
             is_given = own[block] != MISSING
             places, numbers = own[block][is_given], file.numbers[block][is_given]
-            times[places] = numbers
+            times[places], codings[places] = numbers, kind
             np.maximum.at(errors_ns, places, file.coding.round_off_ns(file.raw[block][is_given]))
             steps_ns = _gaps(numbers)
             step_ns = steps_ns[steps_ns > 0].min(initial=step_ns)
     gaps_ns = _gaps(times)
     if step_ns == np.inf:
-        step_ns = _usual(gaps_ns) if len(gaps_ns) > 1 else _ASSUMED_STEP_NS
-    return np.asarray((gaps_ns <= errors_ns[:-1] + errors_ns[1:]) & (gaps_ns <= step_ns / 16))
+        step_ns = _usual(gaps_ns) if len(gaps_ns) > 1 else 16 * _SECOND_NS
+    is_same = (gaps_ns <= errors_ns[:-1] + errors_ns[1:]) & (gaps_ns <= step_ns / 16)
+    is_same &= (codings[:-1] != codings[1:]) | (gaps_ns <= _SECOND_NS)
+    # Neighbours may each be close in a chain whose ends are not. Those are finer steps.
+    ends = np.flatnonzero(np.diff(is_same, prepend=False, append=False))
+    for first, last in ends.reshape(-1, 2):
+        if gaps_ns[first:last].sum() > errors_ns[first] + errors_ns[last]:
+            is_same[first:last] = False
+    return np.asarray(is_same)
 
 
 def _usual(gaps: NDArray[np.float64]) -> float:
