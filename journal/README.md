@@ -864,6 +864,91 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [TOL9](bug-TOL9-restored-zeros-are-relabelled.md) | A tile relabelled zeros that a backup had restored |
 | [TOL10](bug-TOL10-restored-template-cannot-be-filled.md) | A restored template's coordinate could not be filled in |
 | [TOL16](bug-TOL16-restore-into-an-older-copy.md) | A variable was restored under the labels of an older copy of its pool (partly open) |
+| [ADM6](bug-ADM6-shards-of-another-history.md) | The shards of a history that was given up were never freed |
+| [APP1](bug-APP1-batch-by-its-id.md) | A rerun task committed its batch twice |
+| [APP11](bug-APP11-a-worker-partly-cut-off.md) | A Dask worker whose node was partly cut off failed the computation |
+| [APP2](bug-APP2-threads-of-tasks.md) | A rerun task's thread appended twice |
+| [APP3](bug-APP3-spawned-workers.md) | A rank's spawned workers wrote outside the steps |
+| [APP4](bug-APP4-scheduler-without-a-node.md) | A Dask scheduler needed a node |
+| [APP5](bug-APP5-unlike-reductions.md) | `allreduce` took masked and unlike values |
+| [APP6](bug-APP6-fork-with-two-sessions-during-a-restart.md) | A fork during a restart killed the child, if its parent had views on two sessions |
+| [APP8](bug-APP8-dask-sent-spilled-chunks.md) | Dask workers retried without end once their chunks spilled |
+| [APP9](bug-APP9-workers-forked-earlier.md) | A worker that was forked in one step was refused in the next |
+| [BAK2](bug-BAK2-partly-written-arrays-grew.md) | A partly written array comes back at its full size (open) |
+| [CL24](bug-CL24-masks-from-before-the-first-view.md) | A thread that had SIGSEGV blocked died at its first fault (fixed in part) |
+| [CL49](bug-CL49-items-past-the-end.md) | A receive whose first item ran past its array got SIGSEGV |
+| [CNX6](bug-CNX6-tagged-attributes-in-c.md) | C and Fortran got imported attributes as tagged hexadecimal |
+| [CON60](bug-CON60-the-lead-went-round.md) | Voters that were each slow once they led passed the lead round |
+| [COR20](bug-COR20-shards-for-another-node.md) | A node took shards that were meant for its address's last owner |
+| [COR21](bug-COR21-a-wait-from-a-lost-version.md) | A wait from a version that a rebuild lacked saw no change |
+| [COR22](bug-COR22-a-hung-drive-stopped-the-scrub.md) | A hung drive stopped the scrub of its node's other drives |
+| [DSF1](bug-DSF1-a-restore-cut-a-table-into-strips.md) | A restore cut a table into strips, and later writes got `NoSpace` |
+| [DSF2](bug-DSF2-close-steps-were-merged.md) | Close steps were merged as round-off |
+| [DSF3](bug-DSF3-hours-of-different-days-were-merged.md) | Hours of different days were merged |
+| [DSF4](bug-DSF4-missing-dates-refused.md) | Missing dates could not be appended to a time that names no calendar |
+| [FIL3](bug-FIL3-killed-mount.md) | A killed mount left libnetcdf with zeros or stale values (fixed in part) |
+| [FIL8](bug-FIL8-partition-by-column-and-row.md) | Tiles whose `partition` gives a column and a row were refused |
+| [HIS2](bug-HIS2-the-schedulers-node.md) | The loss of the Dask scheduler's node failed computations on healthy nodes |
+| [JOB30](bug-JOB30-cached-inputs.md) | A job that cached 300 inputs was refused |
+| [KN10](bug-KN10-a-clone-that-has-only-voted.md) | A clone that has voted, and not yet joined (open) |
+| [KN12](bug-KN12-an-opener-with-a-new-name.md) | An opener with a new name waited for its own batch |
+| [KN20](bug-KN20-nested-groups-in-protobuf.md) | Nested groups in a Raft message overflowed a voter's stack |
+| [KN21](bug-KN21-overload-refused-begins.md) | An overloaded directory refused begins |
+| [KN47](bug-KN47-listings-and-compiled-reads.md) | Listings and the reads of compiled code were not checked (partly open) |
+| [KN7](bug-KN7-rows-of-a-loop.md) | `for row in a: row[:] = 1` was lost |
+| [LBL12](bug-LBL12-truncation-leaves-ragged-counts.md) | A truncation left counts that referred to samples which were gone |
+| [LBL2](bug-LBL2-subtasks.md) | A repeated task's subtasks appended again (partly open) |
+| [LBL9](bug-LBL9-last-worker-waits.md) | The last Dask worker did not wait for its node |
+| [LNC11](bug-LNC11-snapshot-of-a-new-array.md) | A snapshot gave an array that was made anew |
+| [LNC2](bug-LNC2-files-of-compiled-code.md) | Compiled code cleared the output of committed steps (partly open) |
+| [LNC8](bug-LNC8-long-messages.md) | Long messages got ranks killed (partly open) |
+| [LNC9](bug-LNC9-attributes-that-come-and-go.md) | A restart mixed old and new attributes |
+| [MNT3](bug-MNT3-scattered-reads.md) | Point series fetched a mounted file once each |
+| [OPS10](bug-OPS10-first-drive-could-not-return.md) | A first drive could not be put back |
+| [OPS13](bug-OPS13-retired-under-a-new-leader.md) | A new leader retired a paused node under its programs |
+| [OPS20](bug-OPS20-moved-to-a-hidden-name.md) | Data could be moved to where the pool deletes it |
+| [OPS21](bug-OPS21-deleted-group-went-to-a-former-owner.md) | A deleted group was restored to its former owner |
+| [OPS22](bug-OPS22-older-backup-called-another-pools.md) | `--since` called a backup of release 0.2 another pool's |
+| [PUB10](bug-PUB10-enum-labels.md) | Classic and Zarr exports dropped an enum's labels |
+| [PYX11](bug-PYX11-double-fill-of-a-float.md) | A float32 variable with the `_FillValue` 1e20 could not follow itself |
+| [PYX19](bug-PYX19-times-since-year-one.md) | Dates were refused for a time since the year 1 with no calendar |
+| [QRM3](bug-QRM3-other-history-called-joining.md) | Voters with another history were called "still joining" |
+| [RBK1](bug-RBK1-second-drain-missed-a-reader.md) | A second drain missed a reader on a silent node |
+| [RBK10](bug-RBK10-an-old-force-stuck.md) | An old `--force` counted for a later drain |
+| [RBK12](bug-RBK12-drained-node-counted-as-capacity.md) | A drained node hid a full pool from its alert |
+| [RBK2](bug-RBK2-jobs-failed-on-a-resumed-machine.md) | Jobs failed on a machine that Slurm had just resumed |
+| [RBK3](bug-RBK3-handed-over-writes-were-not-topped-up.md) | Drains ignored a written view that had outlived a restart |
+| [RBK4](bug-RBK4-healthy-ignored-open-writes.md) | `healthy` ignored writes that were not committed |
+| [RBK5](bug-RBK5-undone-rename-joins-two-arrays.md) | An undone rename leaves two arrays joined (open) |
+| [RBK6](bug-RBK6-going-back-deleted-the-directory.md) | The documented way back from a failed upgrade deleted the directory |
+| [RBK8](bug-RBK8-a-drive-died-in-an-idle-pool.md) | A drive that died in an idle pool counted as copies for five minutes |
+| [RBK9](bug-RBK9-no-room-for-the-handover.md) | A clean restart with a full first drive killed the node's programs |
+| [REC27](bug-REC27-a-write-before-its-append.md) | A part's write before the append of its rows was dropped |
+| [REV6](bug-REV6-forbidden-names.md) | One name that netCDF forbids spoiled a whole file |
+| [SEC33](bug-SEC33-mappings-of-a-workspace.md) | Many mappings of a workspace slowed other users' reads |
+| [STO20](bug-STO20-a-hung-drive-in-the-third-domain.md) | A hung drive in the third failure domain refused commits for a minute |
+| [STO21](bug-STO21-a-second-dir-took-the-directorys-room.md) | A second `dir` on the first one's file system took the directory's room |
+| [TOL14](bug-TOL14-damaged-garbage-kept-a-pool-degraded.md) | Damaged garbage kept a rebuilt pool `degraded` |
+| [TOL15](bug-TOL15-killed-backup-left-its-folder.md) | A killed backup left its hidden folder for good |
+| [VW20](bug-VW20-a-failed-start-lost-the-spills.md) | A start that failed lost every spill |
+| [VW21](bug-VW21-second-handover-grew-with-the-square.md) | A second clean restart got the node killed |
+| [VW22](bug-VW22-memory-high-was-ignored.md) | A job's `memory.high` was ignored |
+| [VW23](bug-VW23-copies-of-small-views-at-a-restart.md) | A clean restart killed a program that had many small views |
+| [XR30](bug-XR30-times-that-differ-by-round-off.md) | Restart times that differed by round-off were stored twice |
+| [XR31](bug-XR31-from-name-with-plain-seconds.md) | With `--from-name`, steps in plain seconds were stored twice |
+| [XR32](bug-XR32-counter-hides-repeated-times.md) | A counter that started again hid repeated times |
+| [XR33](bug-XR33-dropped-mesh.md) | `--drop mesh` let the parts of a mesh be joined |
+| [XR34](bug-XR34-foreign-hdf5-types.md) | HDF5 types that netCDF lacks crashed an import, or were left out |
+| [XR35](bug-XR35-forgotten-name.md) | A forgotten NAME made the last file the dataset's name |
+| [XR36](bug-XR36-zip-with-backslashes.md) | A zip with backslashes imported no array |
+| [XR37](bug-XR37-nczarr.md) | An NCZarr store's scalars got an axis, and its records became attributes |
+| [XR38](bug-XR38-open-mfdataset.md) | `open_mfdataset` raised `NotFound` |
+| [XR39](bug-XR39-empty-part-of-a-reversed-variable.md) | An empty part of a reversed variable raised `IndexError` |
+| [XR40](bug-XR40-bounds-named-in-the-encoding.md) | With `decode_coords="all"`, bounds in plain days were not known as bounds |
+| [XR41](bug-XR41-write-across-a-replacement.md) | A write that crossed `mode="w"` raised `NotFound` |
+| [XR42](bug-XR42-masked-records.md) | Assigning a masked array of records raised `TypeError` |
+| [XR43](bug-XR43-passing-snapshot-is-left.md) | A killed reader left its `.passing` snapshot |
+| [XR44](bug-XR44-group-hides-a-file.md) | A stranger's group `ocean.nc` hid the mounted file of `ocean` |
 
 The designs and checks that several of them share:
 
@@ -909,3 +994,11 @@ The designs and checks that several of them share:
 - [Which array a restored copy is](restored-identity.md)
 - [One place says what is safe](what-is-safe.md)
 - [What the fixes cost the campaign](what-the-fixes-cost.md)
+- [Where the documents contradicted each other](contradictions-in-the-documents.md)
+- [Figures that later ones have replaced](earlier-results.md)
+- [Further attempts at the open holes](further-attempts-at-security.md)
+- [Leads on datasets, imports and the mount](leads-on-datasets.md)
+- [Crashes of programs that stay open](open-crashes-of-programs.md)
+- [Refusals that remain, and leads in the core](refusals-that-remain.md)
+- [Restores that a limit still refuses, and two leads about operators' commands](restores-and-limits-left-open.md)
+- [Failures that had no known cause](unexplained-failures.md)
