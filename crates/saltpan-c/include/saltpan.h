@@ -159,7 +159,8 @@ typedef enum {
 } saltpan_intent;
 
 /* NumPy's start:stop:step. Negative numbers count from the end, and the slice is clipped to the
- * axis. The step is positive; a slice that is all zeros stands for the whole axis. */
+ * axis. The step is positive; a slice that is all zeros stands for the whole axis. Those of
+ * a range's later axes start as zeros, so set all three of their fields. */
 typedef struct {
     int64_t start, stop, step;
 } saltpan_slice;

@@ -35,8 +35,9 @@ pub struct Range<'a> {
 impl<'a> Range<'a> {
     fn of_rows(array: Option<&'a Array>, intent: i32, start: i64, stop: i64) -> Self {
         let mut range = Self { array, intent, ..Self::default() };
-        // An empty index means all rows, and is also valid for an array that has no axes.
-        if (start, stop) != (0, i64::MAX) {
+        // The program may go on to set one field of the slice. An array that has no axes takes none.
+        let has_axes = array.is_some_and(|it| !it.info.spec.shape.is_empty());
+        if has_axes || (start, stop) != (0, i64::MAX) {
             range.index[0] = Slice { start, stop, step: 1 };
         }
         range
@@ -49,6 +50,9 @@ impl<'a> Range<'a> {
     pub fn index(&self) -> Result<Index> {
         let whole = Slice::default();
         let narrowed = self.index.iter().rposition(|&slice| slice != whole).map_or(0, |at| at + 1);
+        if self.index[..narrowed] == [Slice { start: 0, stop: i64::MAX, step: 1 }] {
+            return Ok(Index::default());
+        }
         let axes = self.index[..narrowed].iter().map(|&slice| {
             if slice == whole {
                 return Ok(Axis::ALL);
