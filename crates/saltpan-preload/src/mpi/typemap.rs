@@ -163,7 +163,9 @@ impl Typemap {
         }
         let datatype = Datatype::of(handle)?;
         let map = Self::read(&datatype, known).filter(|map| map.size == datatype.size)?;
-        Some(known.entry(handle).or_insert(Arc::new(map)).clone())
+        let map = Arc::new(map);
+        known.insert(handle, map.clone());
+        Some(map)
     }
 
     fn read(datatype: &Datatype, known: &mut Known) -> Option<Self> {
