@@ -18,14 +18,34 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `c0e21580` | The fixes of drains, quotas and waits | 30 | QRM | 0 | 0 | 0 | 0 | 3 | 2 | 1 |
 | `c0e21580` | The fixes of jobs and programs | 25 | LNC | 1 | 4 | 0 | 1 | 5 | 5 | 6 |
 | `c0e21580` | The fixes of datasets, imports and rights | 27 | LBL | 1 | 4 | 1 | 0 | 5 | 6 | 5 |
+| `406616a7` | The core, by a recorded check | 63 | HIS | 0 | 0 | 0 | 0 | 2 | Not counted | Not counted |
+| `406616a7` | Clients, jobs, Dask and the mount | 67 | APP | 0 | 4 | 0 | 4 | 3 | Not counted | Not counted |
+| `406616a7` | The runbook's procedures | 62 | RBK | 4 | 0 | 0 | 7 | 1 | Not counted | Not counted |
+| `bb549999` | The fixes of imports, the mount and backups | 30 | DSF | 2 | 0 | 0 | 0 | 4 | 5 | 1 |
+| `351ab64f` | The fixes of the core and of drains | 16 | DRN | 0 | 0 | 0 | 1 | 1 | 1 | 1 |
+| Before `351ab64f` | The fixes of jobs and programs | 20 | PRG | 3 | 5 | 0 | 1 | 3 | 4 | 6 |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
 
 The second had 13 runs, three users and 187 faults, among them dead and full drives, power cuts and an upgrade from a crashed `bfc7fe74`. It reached jobs, datasets, imports, the mount and backups,
-and showed only CHK4. Its tester's six finds came from reading. Two runs of 80 s at `a3814949`, by a developer and with new seeds, showed nothing. No record has reached MPI.
+and showed only CHK4. Its tester's six finds came from reading. Two runs of 80 s at `a3814949`, by a developer and with new seeds, showed nothing.
 
-At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, perhaps from outcomes that were never resolved, and was deleted. The whole run with that seed passed.
+The third had twelve seeds, three users, 290 faults and about 30,000 confirmed calls, from C, Fortran, Python, MPICH, Open MPI and Dask. It lost nothing, and gave no wrong answer.
+It did not reach spills, quotas, disk errors, rebuilds, imports, mounts or upgrades. One violation is unexplained: in seed 9111, a kept read view got SIGBUS 3.5 s into a cut of three nodes, and should have waited.
+
+At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, as [any record without its audit does](unexplained-failures.md#the-record-of-an-upgrade), and was deleted. The whole run with that seed passed.
 
 No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNX2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
 Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.
+Nor has any tried those of RBK3, RBK8, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, OPS21, or the DSF and PRG finds.
+
+## Leads that nobody has followed
+
+Each was seen once, or comes from reading.
+
+- A deque of masked arrays, or a masked attribute, stores its hidden values. `attrs.setdefault` overwrites another handle's value.
+- `create` opens its array by name afterwards, so a rename could give it another. After a mount is killed, `np.fromfile` with no `count` gives zeros.
+- `Drives::check` goes by mtime, and may advise a stale replica once the newer first drive has been emptied. `lacks_holders` does not see a failed drive on a holder that stays up.
+- If Slurm's prolog cannot cancel a drain, the hook may take Slurm's resulting drain for an operator's. No alert covers `flash_drives_failed`.
+- `status` said `healthy` while root got `NoSpace`. `git describe --dirty` makes a work tree an input of a job.

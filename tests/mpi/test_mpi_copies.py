@@ -404,3 +404,7 @@ def test_pending_receives_spoil_no_one_sided_call(run_c, memory):
 def test_a_pair_and_a_view_that_lie_far_apart_are_sent_together(run_c, library, linking):
     printed = run_c(library, "apart", ranks=2, options=[linking])
     assert printed.count("all right") == 2, printed
+
+
+def test_nested_types_keep_their_own_layouts_although_open_mpi_reuses_handles(run_c):
+    assert "all right" in run_c(OPEN_MPI, "faces", ranks=1)

@@ -212,7 +212,9 @@ class Judge(Deaths):
         if not (found := re.search(APPENDED, op["error"])) or "part_of" not in op:
             return False
         parts = (each for each in self.ops.values() if each.get("part_of") == op["part_of"])
-        intents = [intent for part in parts for intent in part.get("intents", ())]
+        ended = (each for each in parts if each.get("te", math.inf) <= op["t1"])
+        staged = (each for each in ended if each.get("staged") != "no")
+        intents = [intent for part in staged for intent in part.get("intents", ())]
         return any(
             [key, "append"] in intents
             and self.may_be_named(key, opened_as, found[1], op["t0"], op["t1"])
