@@ -949,6 +949,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [XR42](bug-XR42-masked-records.md) | Assigning a masked array of records raised `TypeError` |
 | [XR43](bug-XR43-passing-snapshot-is-left.md) | A killed reader left its `.passing` snapshot |
 | [XR44](bug-XR44-group-hides-a-file.md) | A stranger's group `ocean.nc` hid the mounted file of `ocean` |
+| [PRG1](bug-PRG1-a-step-on-all-rows.md) | In C, a step on a range of all rows made it empty |
+| [PRG12](bug-PRG12-a-digest-for-a-result.md) | `allreduce` gave a rank a digest for its result |
+| [PRG2](bug-PRG2-a-stale-typemap.md) | A nested datatype got another type's layout |
 
 The designs and checks that several of them share:
 

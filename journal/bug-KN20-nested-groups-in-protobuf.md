@@ -8,6 +8,6 @@
 
 **Fix.** Raft's types have no groups. `replica/parsing.rs` walks the bytes with the library's own reader, no deeper than those types nest, and refuses a group before the parser runs. All protobuf from the network or the log is parsed there.
 
-**Tests.** The unit tests in that file. Without the check, the first overflows its stack.
+**Tests.** The unit tests in that file. They were not run without the check.
 
 **Cost.** One more pass over each message's tags. An audit still lists the advisory, since the version is the same.

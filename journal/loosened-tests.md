@@ -387,7 +387,7 @@ A model that wrote none of these changes judged them. The verdicts come from rea
 |---|---|---|
 | `the_lead_is_not_passed_round_if_whoever_has_it_seems_slow` (CON60) | Yes: resends fell in step with the stutter, so the leader was deaf. | **Weaker alone**: its author found that it passes without the fix. The slow disk's test has the same bound, and is the fix's only guard. |
 | The simulation's checker (REC27) | Yes: it accepted a dropped write. | Stricter, since that commit now fails. Its excuse is a little wide: any `BadValue` of such a batch, even if the part's end call came after the batch's. |
-| The record's judge and client | Yes: they lacked two deliberate refusals. | **Wider than the product.** A part's `ValueError` is excused by any append that its batch declared for that array, even a later or refused one. A `write` past the end excuses a refusal even if it has rows and stores none. Values are judged as before, and 10 s is stricter. |
+| The record's judge and client | Yes: they lacked two deliberate refusals. | **Wider than the product.** A part's `ValueError` is excused by any append that its batch declared for that array, even a later or refused one. A `write` past the end excuses a refusal even if it has rows and stores none. Values are judged as before, and 10 s is stricter. Its author then excluded later and refused appends, unchecked. |
 | The record's gardener | Yes: it lacked a rule on restored modes. | As strict: it still predicts one mode. |
 | `a_copy_whose_gaps_have_no_room_stops_the_program`, deleted | Yes: it required CL84. | **Less is covered.** The refusal is still in `mpi/shadow.rs`, and no test names it. |
 | "netCDF output"; "file after many others" | Outdated by better refusals. | As strict on the job. **Less is covered**: the first no longer reaches the check of `v`, and no test names the refusal for "one of many". |

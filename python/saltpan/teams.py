@@ -155,7 +155,7 @@ class Team:
             return dtype.type(result) if fits or op in ("sum", "prod") else result
         sent = _NATIVE.get(dtype, _WIDEST[dtype.kind])
         if array.ndim > 1 or dtype != sent:  # The call itself compares only the count and `sent`.
-            self._check_alike(f"{dtype} of shape {array.shape}")
+            self._check_alike(f"{dtype} of shape {array.shape}", op)
         copy = array.astype(sent, order="C")  # NumPy's memory can spill, unlike that of `bytes`.
         self._native.allreduce(copy.reshape(-1).view(np.uint8).data, sent, op)
         return copy.astype(dtype, copy=False)
@@ -256,10 +256,12 @@ class Team:
             if is_interactive and self._native.drop_loop() and at_start:
                 self._state.restore(at_start)
 
-    def _check_alike(self, form: str) -> None:
+    def _check_alike(self, form: str, op: str) -> None:
+        """This never combines by `op`, or a rank that skips it could take it for its own call."""
         digest = _native.hash_bytes(form.encode(), 0) >> 1
-        most, negated_least = self.allreduce(np.array([digest, -digest], "int64"), "max")
-        if most != -negated_least:
+        both_signs = np.array([digest, -digest], "int64")
+        extreme, negated_other = self.allreduce(both_signs, "min" if op == "max" else "max")
+        if extreme != -negated_other:
             raise TeamBroken(
                 f"this rank combines {form}, and another does not; all must make the same calls"
             )

@@ -243,3 +243,15 @@ def test_a_reduction_of_masked_or_unlike_values_gives_no_wrong_answer(stand_ins)
     """
     with launched(stand_ins, 2, python(code)) as job:
         assert job.finish().split() == ["TypeError", "TypeError", "TeamBroken"]
+
+
+@pytest.mark.parametrize("op", ["max", "min"])
+def test_no_rank_gets_a_result_if_their_types_differ(stand_ins, op: str) -> None:
+    code = f"""
+        try:
+            print(team.allreduce(np.array([1, 2], "i8" if team.rank else "i2"), {op!r}))
+        except saltpan.TeamBroken:
+            print("refused")
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        assert job.communicate(timeout=60)[0].split() == ["refused"] * 2
