@@ -16,3 +16,5 @@ Its checker took this bug's batches for sound. It now fails if one commits, and 
 **Tests.** `transactions/test_lengths_in_batches.py::a_batch_is_refused_if_a_part_wrote_rows_before_their_append`, and the one after it for what must still work.
 
 **Cost.** A batch that appends to an array is refused if another of its parts has a slice wholly beyond that array's end. The nodes' protocol has a new number.
+
+`operations/test_format_9.py` replays a log in which `406616a7` set that bit with its old meaning, and finds the batch committed.
