@@ -153,3 +153,5 @@ Seeds 50,001,070, 50,001,171 and 50,001,213 found no bug of the pool, but [a gap
 Seed 3,000,007 showed [ST44](bug-ST44-a-drain-waits-for-a-dead-writer.md), which is open: a drain takes over 90 s, because it waits five minutes for a dead node's uncommitted writes.
 The limit was first raised for that case, and then [put back](loosened-tests.md#a-drains-limit-and-a-rebuild-tests-set-up). Other changes have since shifted the schedules, so that seed passes without any fix, and **3,000,014 and 3,000,058 fail** in the same way.
 The test of their range expects those two failures, by their cause, and no other.
+
+Seed 61,000,047 showed [REC30](bug-REC30-a-batch-ended-beside-its-append.md).

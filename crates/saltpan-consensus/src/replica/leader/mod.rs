@@ -33,7 +33,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Attested, Reply, Submission};
+use crate::wire::{Admission, Attested, BatchStep, Reply, Submission};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -82,8 +82,12 @@ impl Leadership {
             let why = format!("this process has not joined the pool as node {node}");
             return drop(responder.send(Reply::Applied(Err(Error::Unavailable(why)))));
         }
-        if let Some(batch) = submission.published {
-            // Until then it may not have applied all of the batch's parts.
+        // An end is checked against the parts that have been applied, so none may be on its way beside it.
+        if submission.batch.is_some_and(|(batch, step)| self.pipeline.has_other_step(batch, step)) {
+            return drop(responder.send(Reply::Applied(Ok(Applied::Busy))));
+        }
+        if let Some((batch, BatchStep::End)) = submission.batch {
+            // Until then it may not have applied the parts of earlier terms.
             if self.scheduler.is_none() {
                 return decline(responder);
             } else if let Err(refusal) = state.directory.check_may_publish(batch) {

@@ -1,0 +1,60 @@
+//! The end of a batch that crosses the end of one of its parts.
+
+use std::time::Duration;
+
+use saltpan_consensus::on_behalf_of;
+use saltpan_engine::{BeginRequest, Engine, Transaction};
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{Axis, Declared, Error, Index, Intent, TxnId};
+use saltpan_runtime::fake::World;
+use tokio::time::sleep;
+
+use crate::pool::{Pool, create_named, user};
+
+const OWNER: LockOwner = LockOwner { pid: 1, thread: 2 };
+const WITHIN: Duration = Duration::from_secs(9);
+
+async fn begin_part(engine: &Engine, batch: TxnId, name: &str, intent: Intent) -> Transaction {
+    let ranges = vec![Declared { array: engine.array(name).await.unwrap().id, intent }];
+    let (user, batch) = (user(), Some(batch));
+    let request =
+        BeginRequest { user, owner: OWNER, ranges, at: None, batch, may_defer_lock: false };
+    engine.begin(request).await.unwrap()
+}
+
+/// One part has named a row beyond the end. Another appends that row `lead` before the batch ends.
+/// Returns whether the append was accepted, and the batch's result.
+async fn cross(engines: [&Engine; 2], name: &str, lead: Duration) -> (bool, Result<(), Error>) {
+    create_named(name, engines[0], 3).await;
+    let batch = engines[0].begin_batch(&user(), OWNER).await.unwrap();
+    let beyond = Intent::Update(Index(vec![Axis::range(3, 4)]));
+    begin_part(engines[0], batch.id(), name, beyond).await.commit(WITHIN).await.unwrap();
+    let append = begin_part(engines[1], batch.id(), name, Intent::Append(1)).await;
+    let end = async {
+        sleep(lead).await;
+        batch.commit(WITHIN).await
+    };
+    let (appended, ended) = futures::join!(append.commit(WITHIN), end);
+    (appended.is_ok(), ended.map(drop))
+}
+
+#[test]
+fn a_batch_is_refused_if_the_append_of_a_missed_row_is_on_its_way_as_it_ends() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 5, |it| it).await;
+        pool.disks.iter().for_each(|disk| disk.set_latency_ms(10..11));
+        let engines = [&nodes[0].engine, &nodes[1].engine];
+        let mut refused = 0;
+        for lead_ms in 0..60 {
+            let (name, lead) = (format!("log-{lead_ms}"), Duration::from_millis(lead_ms));
+            let (is_appended, ended) = on_behalf_of(user().uid, cross(engines, &name, lead)).await;
+            assert_eq!(engines[0].array(&name).await.unwrap().spec.rows(), 3, "at {lead_ms} ms");
+            match ended {
+                Ok(()) => assert!(!is_appended, "at {lead_ms} ms"),
+                Err(Error::BadValue(_)) => refused += 1,
+                Err(other) => panic!("at {lead_ms} ms: {other}"),
+            }
+        }
+        assert!(refused > 30, "only {refused} appends came first");
+    });
+}
