@@ -15,9 +15,6 @@ class Client:
         id: The pool's identity.
     """
 
-    _submitters: tuple[tuple[object, str], ...] = ()
-    """The runs of the Dask tasks that have handed this copy down to a subtask."""
-
     def __init__(self, dir: str | None, node: int | None) -> None:
         self._dir, self._node = dir, node
         note_route(Route(None, dir, node))

@@ -81,11 +81,21 @@ def running_tasks() -> list[tuple[Any, str]]:
 
     A thread that a task has started does not know which, so it gets all that are running.
     """
-    if (worker := _responsible_worker()) is None:
+    worker = _responsible_worker()
+    return [(each.key, f"{worker.address} {each.start_time}") for each in _states_on(worker)]
+
+
+def running_states() -> list[Any]:
+    """The worker's own records of the `running_tasks`."""
+    return _states_on(_responsible_worker())
+
+
+def _states_on(worker: Any) -> list[Any]:
+    if worker is None:
         return []
     own = worker.active_threads.get(threading.get_ident())
     tasks = map(worker.state.tasks.get, [*worker.active_keys] if own is None else [own])
-    return [(each.key, f"{worker.address} {each.start_time}") for each in tasks if each]
+    return [each for each in tasks if each]
 
 
 def call_scheduler(function: Callable[..., Any], **arguments: object) -> Any:

@@ -4,7 +4,7 @@ Dask runs a task again if its worker dies, if its result is lost, or for `retrie
 task sends a commit that adds to what is stored, it leaves its id in the scheduler's record
 of the task. A later run asks the pool for the outcome, which also refuses a commit that is still on
 its way. The record goes with the task, so one that is submitted anew starts afresh. A subtask
-leaves the id with the tasks that handed it its pool, too.
+leaves the id with the tasks that submitted it, too.
 """
 
 import contextlib
@@ -12,7 +12,7 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from saltpan import _dask
+from saltpan import _dask, _subtasks
 from saltpan._client import Client
 from saltpan.errors import Error, NotFound, NotRepeatable, OutcomeUnknown
 
@@ -32,7 +32,7 @@ def at_most_once(pool: Client, id: str | None, *, is_part: bool = False) -> Iter
         yield
         return
     own = (pool.id, id or "")
-    record = {"runs": runs, "submitters": pool._submitters, "commit": own}
+    record = {"runs": runs, "submitters": _subtasks.submitters(), "commit": own}
     earlier = _dask.call_scheduler(_recorder(), is_sent=True, **record)
     try:
         if any((is_part and (*it,) == own) or _may_be_made(pool, *it) for it in earlier):

@@ -9,7 +9,7 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from saltpan._dask import UNFINISHED, running_tasks
+from saltpan._dask import UNFINISHED
 
 _POLL_S = 1
 
@@ -25,11 +25,6 @@ def keep_while_submitted(kept: object) -> None:
 def call_on_failure(callback: Callable[[], None]) -> None:
     """If a client is pickling a graph, call this if a task fails, before `compute` raises."""
     _add(_watch, callback)
-
-
-def submitting_tasks() -> list[tuple[Any, str]]:
-    """If a task is pickling a graph for its scheduler, the result of `running_tasks`."""
-    return running_tasks() if _sending_frame() else []
 
 
 def _sending_frame() -> Any:

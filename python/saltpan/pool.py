@@ -22,7 +22,6 @@ from saltpan._node import Pin
 from saltpan._restarts.listings import note_names
 from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
-from saltpan._submitted import submitting_tasks
 from saltpan.account import Account
 from saltpan.array import Array, check_names_no_axes, checked_dims
 from saltpan.batch import Batch, id_of
@@ -381,10 +380,7 @@ class Pool(Client):
 
     def __reduce__(self) -> tuple[Any, ...]:
         dir = self._dir or os.environ.get("SALTPAN_POOL")
-        place = self.id, dir and os.path.abspath(dir)
-        if submitters := (*self._submitters, *submitting_tasks()):
-            return _Unattached, (*place, submitters)
-        return _attach, place
+        return _attach, (self.id, dir and os.path.abspath(dir))
 
     def __repr__(self) -> str:
         return f"<saltpan.Pool {self.id} through node {self.node}>"
@@ -403,8 +399,8 @@ class Pool(Client):
 class _Unattached(Pool):
     """A pickled pool that has not connected as it was loaded. Each use looks for a connection."""
 
-    def __init__(self, id: str, dir: str | None, submitters: tuple[Any, ...] = ()) -> None:
-        self.id, self._dir, self._submitters = id, dir, submitters
+    def __init__(self, id: str, dir: str | None) -> None:
+        self.id, self._dir = id, dir
 
     @property
     def node(self) -> int:

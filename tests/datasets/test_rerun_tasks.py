@@ -2,7 +2,10 @@
 
 import os
 import pickle
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from uuid import uuid4
 
 import dask
 import distributed
@@ -52,6 +55,23 @@ def in_a_subtask(pool):
         client.submit(append, pool, pure=False).result()
 
 
+def scattered(pool):
+    """PRG9."""
+    with distributed.worker_client() as client:
+        client.submit(update, client.scatter(pool, hash=False), pure=False).result()
+
+
+def connecting_subtask(dir):
+    """LBL2."""
+    with distributed.worker_client() as client:
+        client.submit(connect_and_append, dir, pure=False).result()
+
+
+def two_levels_down(pool):
+    with distributed.worker_client():
+        dask.delayed(connecting_subtask)(pool._dir, dask_key_name=("middle", uuid4().hex)).compute()
+
+
 def delayed(pool):
     write_dataset(ONE.chunk(), "d", append_dim="t", compute=False, pool=pool).compute()
 
@@ -63,6 +83,9 @@ CHANGES = {
     "batch": in_a_batch,
     "batch by its id": by_the_batchs_id,
     "subtask": in_a_subtask,
+    "scattered": scattered,
+    "subtask that connects": lambda pool: connecting_subtask(pool._dir),
+    "subtask's subtask": two_levels_down,
     "thread": lambda pool: ThreadPoolExecutor(1).submit(append, pool).result(),
     "batch of tasks": in_another_task,
     "dataset": lambda pool: write_dataset(ONE, "d", append_dim="t", pool=pool),
@@ -164,11 +187,49 @@ def test_a_retry_does_not_repeat_the_append_of_its_subtask(pool, client, tmp_pat
     assert total(pool) == 1
 
 
-@pytest.mark.open_bug("LBL2")
 def test_a_retry_does_not_repeat_a_subtask_that_connects_by_itself(pool, client, tmp_path):
     def task(dir):
         with distributed.worker_client() as inner:
             inner.submit(connect_and_append, dir, pure=False).result()
+        fail_once(tmp_path / "ran")
+
+    client.submit(task, pool._dir, retries=1).exception()
+    assert total(pool) == 1
+
+
+def test_a_retry_is_not_refused_for_the_subtask_of_another_task(pool, client, tmp_path):
+    def task():
+        (tmp_path / "begun").touch()
+        wait_until((tmp_path / "go").exists, "the other task")
+        fail_once(tmp_path / "ran")
+        connecting_subtask(pool._dir)
+
+    retried = client.submit(task, retries=1)
+    wait_until((tmp_path / "begun").exists, "the first run")
+    client.submit(connecting_subtask, pool._dir).result(120)
+    (tmp_path / "go").touch()
+    retried.result(120)
+    assert total(pool) == 2
+
+
+@pytest.mark.parametrize("order", ["saltpan, distributed", "distributed, saltpan"])
+def test_subtasks_are_followed_in_a_worker_that_has_not_connected(order):
+    code = f"""if True:
+        import {order}
+        def task():
+            with distributed.worker_client() as client:
+                return client.submit(lambda: saltpan._subtasks.submitters()).result()
+        with distributed.Client(processes=False, n_workers=1, dashboard_address=":0") as client:
+            print([key for key, _ in client.submit(task, key="parent").result()])
+    """
+    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "['parent']\n"
+
+
+@pytest.mark.open_bug("LBL2")
+def test_a_retry_does_not_repeat_the_append_of_a_program_that_it_starts(pool, client, tmp_path):
+    def task(dir):
+        code = f"import saltpan\nwith saltpan.connect({dir!r}).open('d/v').append(1) as x: x[:] = 1"
+        subprocess.run([sys.executable, "-c", code], check=True)
         fail_once(tmp_path / "ran")
 
     client.submit(task, pool._dir, retries=1).exception()
