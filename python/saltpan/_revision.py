@@ -24,8 +24,9 @@ from saltpan.transaction import Transaction
 
 Cuts = Sequence[tuple[str, int]]
 """Arrays, each with the number of rows that it is to keep."""
-Gate = Callable[[], contextlib.AbstractContextManager[object]]
-"""A commit is sent within it, and so not at all if entering it raises."""
+Gate = Callable[[], contextlib.AbstractContextManager[str | None]]
+"""A commit is sent within it, and so not at all if entering it raises. It may give a name that
+must be free for the commit."""
 
 
 class Revision:
@@ -173,7 +174,10 @@ class Revision:
         if self.is_carried or not all(map(_is_hidden, self._edited_names(cuts))):
             begun = self._carrier._begun if self._carrier else None
             once = at_most_once(self._pool, begun[0] if begun else None)
-            with self._gate(), contextlib.nullcontext() if self.is_repeat_harmless else once:
+            guard = contextlib.nullcontext() if self.is_repeat_harmless else once
+            with self._gate() as veto, guard:
+                if veto is not None:
+                    self.expect_absent(veto)
                 unless_given_up(self._pool, send, may_repeat=not self.is_carried)
         else:  # A write that was given up still clears its hidden arrays away.
             send(None)

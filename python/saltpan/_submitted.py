@@ -7,9 +7,11 @@ graph's futures. Only their states are kept, since dropping the futures must sti
 import contextlib
 import sys
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 from saltpan._dask import UNFINISHED
+
+Shared = TypeVar("Shared")
 
 _POLL_S = 1
 
@@ -27,9 +29,29 @@ def call_on_failure(callback: Callable[[], None]) -> None:
     _add(_watch, callback)
 
 
+def one_for_graph(kind: type[Shared]) -> Shared | None:
+    """If a client is pickling a graph, that graph's one object of this class."""
+    if (frame := _sending_frame()) is None:
+        return None
+    if (key := f"saltpan{kind.__name__}") not in frame.f_locals:
+        frame.f_locals[key] = kind()
+    shared: Shared = frame.f_locals[key]
+    return shared
+
+
+def is_awaited() -> bool:
+    """Whether that graph is for `compute`, which gives it all up at the first error."""
+    frame = _frame_of("Client.get")
+    return bool(frame and frame.f_locals.get("sync"))
+
+
 def _sending_frame() -> Any:
+    return _frame_of("Client._graph_to_futures")
+
+
+def _frame_of(method: str) -> Any:
     frame: Any = sys._getframe() if "distributed" in sys.modules else None
-    while frame and frame.f_code.co_qualname != "Client._graph_to_futures":
+    while frame and frame.f_code.co_qualname != method:
         frame = frame.f_back
     return frame
 

@@ -6,6 +6,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import cloudpickle
 import dask
 import dask.array as da
 import distributed
@@ -91,8 +92,12 @@ def day(number, *, has_index=True):
     return xr.Dataset({"v": ("t", [float(number)])}, {"t": [number]} if has_index else {})
 
 
-def fail_during_the_commit(monkeypatch, tmp_path, later):
-    """`compute` raises while the append's commit is on its way. Returns once that has ended."""
+def by_a_future(*tasks):
+    distributed.get_client().compute(dask.delayed(list)(tasks)).result()
+
+
+def fail_during_the_commit(monkeypatch, tmp_path, later, compute=by_a_future, then=lambda go: None):
+    """`compute` raises while the write's commit is on its way. Returns once that has ended."""
     send, sending, go = Revision._send, tmp_path / "sending", tmp_path / "go"
 
     def send_slowly(*arguments):
@@ -108,13 +113,75 @@ def fail_during_the_commit(monkeypatch, tmp_path, later):
     monkeypatch.setattr(Revision, "_send", send_slowly)
     with cluster() as (_, has_ended):
         with pytest.raises(OSError, match="no plot"):
-            dask.compute(later, dask.delayed(plot)())
+            compute(later, dask.delayed(plot)())
+        then(go)
         go.touch()
         wait_until(has_ended, "the task's end")
 
 
-@pytest.mark.open_bug("KN5")
+def values_of(pool):
+    return {name: pool.open(name)[:].tolist() for name in pool.list("d") if name != "d/t"}
+
+
+DELAYED = {
+    "append": (day(1), {"append_dim": "t"}, {"d/v": [0, 1]}),
+    "region": (day(1, has_index=False), {"region": {"t": slice(1)}}, {"d/v": [1]}),
+    "new": (day(1, has_index=False).rename(v="w"), {"mode": "a"}, {"d/v": [0], "d/w": [1]}),
+}
+
+
+@pytest.mark.parametrize("way", DELAYED)
+@pytest.mark.parametrize("again", ["locally", "on a cluster", "a copy"])
 def test_a_commit_that_is_on_its_way_does_not_land_once_a_cluster_has_raised(
+    pool, monkeypatch, tmp_path, way, again
+):
+    given, how, written = DELAYED[way]
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(given.chunk(), "d", compute=False, pool=pool, **how)
+    before = values_of(pool)
+    fail_during_the_commit(monkeypatch, tmp_path, later, dask.compute)
+    np.testing.assert_equal(values_of(pool), before)
+    with contextlib.nullcontext() if again == "locally" else cluster():
+        (cloudpickle.loads(cloudpickle.dumps(later)) if again == "a copy" else later).compute()
+    assert values_of(pool) == written
+
+
+@pytest.mark.parametrize("way", DELAYED)
+def test_a_write_is_computed_again_while_its_failed_commit_is_on_its_way(
+    pool, monkeypatch, tmp_path, way
+):
+    def compute_again(go):
+        future = distributed.get_client().compute(later)
+        go.touch()
+        future.result(120)
+
+    given, how, written = DELAYED[way]
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(given.chunk(), "d", compute=False, pool=pool, **how)
+    fail_during_the_commit(monkeypatch, tmp_path, later, dask.compute, compute_again)
+    assert values_of(pool) == written
+
+
+def test_a_failed_computation_does_not_refuse_a_write_that_a_future_wants(
+    pool, monkeypatch, tmp_path
+):
+    def compute(*tasks):
+        futures.append(distributed.get_client().compute(later))
+        dask.compute(*tasks)
+
+    def wait(go):
+        go.touch()
+        futures[0].result(120)
+
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    futures = []
+    fail_during_the_commit(monkeypatch, tmp_path, later, compute, wait)
+    assert pool.open("d/v")[:].tolist() == [0, 1]
+
+
+@pytest.mark.open_bug("KN5")
+def test_a_commit_that_is_on_its_way_does_not_land_once_a_future_has_raised(
     pool, monkeypatch, tmp_path
 ):
     write_dataset(day(0), "d", pool=pool)

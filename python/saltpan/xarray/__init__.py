@@ -135,10 +135,10 @@ def write_dataset(
 
     def append_once(turn: Turn, own: _stragglers.Straggler, _inputs: object, gate: Gate) -> None:
         @contextlib.contextmanager
-        def in_turn() -> Iterator[None]:
-            with gate():
+        def in_turn() -> Iterator[str | None]:
+            with gate() as veto:
                 turn.check_is_next()
-                yield
+                yield veto
 
         if isinstance(own, _stragglers.Own):  # A local scheduler is computing it.
             own.forget()

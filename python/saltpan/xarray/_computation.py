@@ -1,9 +1,10 @@
 """A delayed write commits only while its computation is under way.
 
 Dask cannot stop a running task, so one may go on after `dask.compute` has raised for another. A
-cluster's scheduler can be asked about that. The local schedulers tell a callback, which waits for a
-commit that is being sent, so nothing lands once they have raised. Dask hides its callbacks from a
-local computation that starts while another runs. That one is looked for among the threads.
+cluster's scheduler can be asked about that, and `_veto` refuses a commit that has already asked.
+The local schedulers tell a callback, which waits for a commit that is being sent, so nothing lands
+once they have raised. Dask hides its callbacks from a local computation that starts while another
+runs. That one is looked for among the threads.
 """
 
 import contextlib
@@ -21,6 +22,7 @@ from saltpan._dask import is_in_a_task, is_released
 from saltpan._revision import Gate
 from saltpan._submitted import keep_while_submitted
 from saltpan.errors import Unavailable
+from saltpan.xarray._veto import GIVEN_UP, Veto
 
 _IN_STATE = "saltpan-runs"
 
@@ -52,14 +54,11 @@ class _Run:
             pass
 
     @contextlib.contextmanager
-    def gate(self) -> Iterator[None]:
-        with self._committing:
+    def gate(self, veto: Veto) -> Iterator[str | None]:
+        with self._committing, veto.explaining():
             if not self._is_wanted or self._is_over() or is_released():
-                raise Unavailable(
-                    "the computation of this delayed write has failed or was cancelled, so nothing "
-                    "was changed; compute it again"
-                )
-            yield
+                raise Unavailable(GIVEN_UP)
+            yield veto.heeded
 
 
 _RUNS: dict[Hashable, _Run] = {}
@@ -72,7 +71,7 @@ def watch() -> None:
 
 
 @contextlib.contextmanager
-def task() -> Iterator[Gate]:
+def task(veto: Veto) -> Iterator[Gate]:
     """Wraps a task, and gives the gate for its commit."""
     frame: Any = sys._getframe()
     while frame and frame.f_code is not execute_task.__code__:  # Dask tells no task its key.
@@ -82,7 +81,7 @@ def task() -> Iterator[Gate]:
     is_local = frame and threading.current_thread() is not threading.main_thread()
     unreported = _Run(partial(_is_over, key)) if is_local and not is_in_a_task() else _Run()
     try:
-        yield _RUNS.pop(key, unreported).gate
+        yield partial(_RUNS.pop(key, unreported).gate, veto)
     finally:
         watch()  # A nested computation that outlasts the outer one leaves Dask with no callbacks.
 

@@ -1,7 +1,8 @@
 """Delayed appends that have landed although their computation on a cluster has failed.
 
-Such a commit may be on its way as `compute` raises. A program that then looks, misses the rows and
-appends them anew would store them twice. So that process's new append of those rows is refused.
+Such a commit may be on its way as a future raises, where no veto stops it. A program that then
+looks, misses the rows and appends them anew would store them twice. So that process's new append of
+those rows is refused.
 """
 
 from __future__ import annotations
