@@ -101,6 +101,12 @@ def missing_element(dtype: np.dtype[Any], attrs: Mapping[Any, Any]) -> Any:
     return np.iinfo(np.int64).min if has_nat and dtype == np.int64 else None
 
 
+def has_masked_elements(value: Any) -> bool:
+    """It does not use `np.ma`, whose first use imports it."""
+    mask = getattr(value, "_mask", None) if isinstance(value, np.ndarray) else None
+    return mask is not None and b"\1" in np.asarray(mask).tobytes()  # That of records has fields.
+
+
 def encode_element(value: Any, dtype: np.dtype[Any]) -> bytes:
     """One element. A float may be rounded to a narrower float; nothing else may change."""
     element = np.zeros(1, dtype)  # Zeros, for the padding between fields.
@@ -112,7 +118,7 @@ def encode_element(value: Any, dtype: np.dtype[Any]) -> bytes:
             fits = fits and element == np.asarray(value, dtype.kind)
     except (ArithmeticError, ValueError):
         fits = False
-    if not fits:
+    if not fits or has_masked_elements(value):
         raise ValueError(f"the fill value {value!r} is not one element of dtype {dtype}")
     return element.tobytes()
 
@@ -128,6 +134,8 @@ def decode_attrs(text: str) -> dict[str, Any]:
 
 
 def _tagged(value: Any) -> Any:
+    if has_masked_elements(value):
+        raise ValueError("an attribute cannot have masked values; give it `values.filled(...)`")
     if isinstance(value, np.ndarray | np.generic):
         array = np.asarray(value)
         kind = "array" if isinstance(value, np.ndarray) else "scalar"

@@ -1,7 +1,8 @@
 """Turning what a program assigns into plain values. A cast would drop their masks. No I/O."""
 
 import sys
-from collections.abc import Callable, Mapping
+from collections import UserString
+from collections.abc import Callable, Mapping, Sequence
 from functools import cache, partial
 from typing import Any
 
@@ -9,9 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan._cf import MARKS
-from saltpan._encoding import encode_element, missing_element
+from saltpan._encoding import encode_element, has_masked_elements, missing_element
 
 _SCALARS = (int, float, complex, str, bytes, np.generic)
+_FLAT = (str, UserString, bytes, bytearray, memoryview, range)
+"""Sequences that hold no arrays."""
 
 
 def plain(
@@ -40,14 +43,20 @@ def may_be_masked(values: Any) -> bool:
 
 
 def hides_values(values: Any) -> bool:
-    """Whether an array has masked elements, or nested lists have such an array."""
-    if isinstance(values, list | tuple):
+    """Whether an array has masked elements, or nested sequences have such an array."""
+    if _is_nested(values):
         return "numpy.ma" in sys.modules and any(map(hides_values, values))
-    return may_be_masked(values) and bool(np.ma.is_masked(values))
+    return has_masked_elements(values)
+
+
+def _is_nested(values: Any) -> bool:
+    """Whether NumPy would take its items one by one, and drop their masks."""
+    is_sequence = isinstance(values, Sequence) and not isinstance(values, _FLAT)
+    return is_sequence and not hasattr(values, "__array__")
 
 
 def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, Any]]) -> Any:
-    if isinstance(values, list | tuple):
+    if _is_nested(values):
         if "numpy.ma" not in sys.modules or (dtype.names and isinstance(values, tuple)):
             return values
         if all(issubclass(kind, _SCALARS) for kind in {*map(type, values)}):

@@ -7,6 +7,7 @@ from saltpan import _encoding, _native
 
 Edit = Callable[[dict[str, Any]], object]
 
+_NO_DEFAULT = object()
 _NAMES = "names"
 """To a job's guard, this stands for which attributes there are. A real name has quotes."""
 
@@ -53,6 +54,20 @@ class Attributes(MutableMapping[str, Any]):
         """Set several attributes in one atomic change."""
         changes = dict(other, **more)
         self._values = self._save(lambda values: values.update(changes))
+
+    def setdefault(self, key: str, default: Any = None) -> Any:
+        """Set an attribute unless it has a value, even one that is newer than those shown."""
+        if key not in self:
+            self._values = self._save(lambda values: values.setdefault(key, default))
+        return self._values[key]
+
+    def pop(self, key: str, default: Any = _NO_DEFAULT) -> Any:
+        """Delete an attribute, and give the value that it had then."""
+        given, popped = () if default is _NO_DEFAULT else (default,), []
+        if key not in self:
+            return super().pop(key, *given)
+        self._values = self._save(lambda values: popped.append(values.pop(key, *given)))
+        return popped[-1]
 
     def clear(self) -> None:
         """Delete them in one atomic change."""

@@ -60,6 +60,23 @@ def test_attributes_are_saved_with_their_types(stand_ins, pool):
     assert array.attrs == {"only": None}
 
 
+def test_setdefault_and_pop_go_by_the_newest_attributes(pool):
+    """XR47."""
+    array = pool.create("a", 1)
+    attrs = array.attrs
+    array.attrs["owner"] = "first"
+    assert attrs.setdefault("owner", "second") == array.attrs["owner"] == "first"
+    assert attrs.setdefault("count", 1) == array.attrs["count"] == 1
+    array.attrs["count"] = 2
+    assert attrs.pop("count") == 2
+    del array.attrs["owner"]
+    with pytest.raises(KeyError):
+        attrs.pop("owner")
+    assert attrs.pop("owner", None) is None
+    assert attrs.pop("never", 3) == 3
+    assert not array.attrs
+
+
 def test_attributes_set_at_once_from_several_nodes_are_all_kept(stand_ins, pool):
     array = pool.create("a", 1)
     code = "a = pool.open('a'); input()\nfor n in range(15): a.attrs[f'{pool.node}.{n}'] = n"

@@ -2,6 +2,7 @@
 
 import threading
 import time
+from collections import deque
 
 import dask.array
 import numpy as np
@@ -77,7 +78,7 @@ def test_no_value_is_changed_where_numpy_or_netcdf4_would_keep_it_or_raise(pool)
         np.where(array != 0, 1, 0)
 
 
-@pytest.mark.parametrize("way", ["array", "dask", "rows", "elements", "write_from"])
+@pytest.mark.parametrize("way", ["array", "dask", "rows", "elements", "deque", "write_from"])
 @pytest.mark.parametrize(
     ("dtype", "attrs", "mark"),
     [
@@ -98,6 +99,7 @@ def test_a_masked_value_never_reads_as_what_was_under_its_mask(pool, way, dtype,
             "dask": dask.array.from_array(values, chunks=1),
             "rows": [*values],
             "elements": [[*row] for row in values],
+            "deque": deque(values),
         }[way]
 
     array = pool.create("a", (1, 2), dtype, attrs=attrs)
@@ -108,6 +110,17 @@ def test_a_masked_value_never_reads_as_what_was_under_its_mask(pool, way, dtype,
     else:
         assign(np.ma.masked_greater([[1, 30]], 10))
     np.testing.assert_array_equal(array[0], [3, 4] if mark is None else [1, mark])
+
+
+@pytest.mark.parametrize("value", [np.ma.masked, np.ma.masked_greater([30.0], 10)])
+def test_an_attribute_or_a_fill_value_is_not_what_was_under_a_mask(pool, value):
+    """XR46."""
+    array = pool.create("a", 1, attrs={"range": np.ma.masked_greater([1, 2], 10)})
+    with pytest.raises(ValueError, match="masked"):
+        array.attrs["range"] = [value]
+    assert array.attrs["range"].tolist() == [1, 2]
+    with pytest.raises(ValueError, match="fill value"):
+        pool.create("b", 1, fill_value=value)
 
 
 @pytest.mark.parametrize(
