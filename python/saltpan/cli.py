@@ -305,13 +305,14 @@ def _follow_parent() -> None:
 
 
 def _check_is_a_name(name: str, files: list[str]) -> None:
-    """If NAME is forgotten, the last of the files takes its place, and would be left out."""
+    """If NAME is forgotten, the last file or pattern takes its place, and would be left out."""
     from saltpan.transfer import _kinds
 
     if name in files or name.endswith("/") != files[-1].endswith("/"):
         return
     with contextlib.suppress(OSError):
-        if _kinds.is_source(Path(name)) and _kinds.of(Path(name)) == _kinds.of(Path(files[-1])):
+        kinds = (_kinds.of(path) for path in map(Path, _matching(name)) if _kinds.is_source(path))
+        if _kinds.of(Path(files[-1])) in kinds:
             other = name.rstrip("/") if name.endswith("/") else f"{name}/"
             raise ValueError(
                 f"the last argument is the dataset's NAME, but {name!r} looks like another source; "

@@ -72,15 +72,31 @@ def test_an_nczarr_store_is_imported_as_libnetcdf_shows_it(pool, tmp_path):
         assert xr.load_dataset(tmp_path / name, mask_and_scale=False).level.values.tolist() == 3
 
 
-@pytest.mark.open_bug("XR45", shows="often")
+@pytest.mark.parametrize("group", ["", "inner/"], ids=["root", "group"])
 @pytest.mark.parametrize("opener", ["open_dataset", "load_dataset"], ids=["held", "control"])
-def test_a_file_that_the_program_has_open_is_imported_twice(stand_ins, pool, tmp_path, opener):
-    xr.Dataset({"v": ("x", [1, 2])}, {"name": "abc"}).to_netcdf(tmp_path / "in.nc")
+def test_a_file_that_the_program_has_open_is_imported_twice(
+    stand_ins, pool, tmp_path, opener, group
+):
+    """XR45."""
+    words = xr.Dataset({"v": ("x", ["a", "bc"])}, {"name": ((), "abc", {"title": "Name"})})
+    words.to_netcdf(tmp_path / "in.nc", group=group.rstrip("/") or None)
     code = """
         import xarray, saltpan.transfer
-        held = getattr(xarray, sys.argv[2])(sys.argv[1])
+        held = getattr(xarray, sys.argv[2])(sys.argv[1], group="/" + sys.argv[3])
         for name in "abc":
             saltpan.transfer.import_dataset(pool, sys.argv[1], name)
+        assert held.name == "abc" and held.v.values.tolist() == ["a", "bc"]
     """
-    stand_ins.run(0, code, tmp_path / "in.nc", opener)
-    assert pool.open("c/name")[()] == "abc"
+    stand_ins.run(0, code, tmp_path / "in.nc", opener, group)
+    assert pool.open(f"c/{group}name")[()] == "abc"
+    assert pool.open(f"c/{group}name").attrs["title"] == "Name"
+    assert pool.open(f"c/{group}v")[:].tolist() == ["a", "bc"]
+
+
+def test_a_scalar_string_is_not_read_beside_a_handle_that_writes(pool, tmp_path):
+    xr.Dataset({"v": ("x", ["a", "bc"]), "name": "abc"}).to_netcdf(tmp_path / "in.nc")
+    with netCDF4.Dataset(tmp_path / "in.nc", "a"):
+        with pytest.raises(OSError, match="for writing; close it first"):
+            import_dataset(pool, tmp_path / "in.nc", "run")
+        import_dataset(pool, tmp_path / "in.nc", "run", drop=["name"])
+    assert pool.open("run/v")[:].tolist() == ["a", "bc"]

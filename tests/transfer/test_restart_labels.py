@@ -116,3 +116,37 @@ def test_numbers_that_may_be_a_restart_or_another_day_are_refused(pool, tmp_path
     files = save(tmp_path, *(run(it, it, "hours") for it in ([0, 6, 12], [6, 12, 18])))
     with pytest.raises(ValueError, match="has no date, and repeats"):
         import_files(pool, files, "run", along="time", **BY_NAME)
+
+
+@pytest.mark.filterwarnings("ignore:.*goes backwards")
+@pytest.mark.parametrize(
+    "spans",
+    [
+        [(0, 8), (4, 6)],
+        [(0, 8), (4, 6), (6, 10)],
+        [(0, 4), (4, 6), (4, 8)],
+        [(0, 4), (4, 8), (2, 10)],
+    ],
+    ids=["ends early", "goes on", "same checkpoint", "earlier checkpoint"],
+)
+def test_a_restart_that_does_not_count_on_is_not_stored_twice(pool, tmp_path, spans):
+    """XR31."""
+    files = save(tmp_path, *(plain_seconds(np.arange(*span), 0) for span in spans))
+    for overlap in (None, "last"):
+        with pytest.raises(ValueError, match="has no date, and repeats"):
+            import_files(pool, files, "run", along="time", overlap=overlap, **BY_NAME)
+    import_files(pool, files, "run", along="time", overlap="last")
+    assert pool.open("run/v")[:].tolist() == [*range(max(stop for _, stop in spans))]
+    import_files(pool, files, "all", along="time", allow_repeats=True, **BY_NAME)
+    assert pool.open("all/v")[:].tolist() == [it for span in spans for it in range(*span)]
+
+
+@pytest.mark.filterwarnings("ignore:.*goes backwards")
+def test_a_short_day_follows_other_days_by_its_name(pool, tmp_path):
+    days = [0, 6, 12, 18], [0, 6, 12, 18], [6, 12]
+    files = save(tmp_path, *(run(np.add(it, 24 * n), it, "hours") for n, it in enumerate(days)))
+    import_files(pool, files, "run", along="time", **BY_NAME)
+    import_files(pool, files[:2], "grown", along="time", **BY_NAME)
+    import_files(pool, files[2:], "grown", along="time", append=True, **BY_NAME)
+    for name in ("run/v", "grown/v"):
+        assert pool.open(name)[:].tolist() == [*range(0, 48, 6), 54, 60]

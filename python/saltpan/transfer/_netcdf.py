@@ -15,7 +15,7 @@ import numpy as np
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import encode_element
-from saltpan.transfer import _classic, _foreign_types, _kinds, _libnetcdf, _virtual
+from saltpan.transfer import _classic, _foreign_types, _kinds, _libnetcdf, _sharing, _virtual
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._copying import MissingFilter, fixed_width
 
@@ -113,6 +113,7 @@ def _close(file: Any) -> None:
 
 
 def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) -> Dataset:
+    others = _sharing.open_modes(path)
     with warnings.catch_warnings(record=True, action="always") as skipped:
         stack.callback(_close, file := _open(path))
     if file.data_model.startswith("NETCDF3") and _classic.is_truncated(path):
@@ -134,11 +135,16 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
         }
     for name in problems.keys() - set(drop):
         raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
+    kept = {name: each for name, each in found.items() if name not in drop}
     if file.disk_format == "HDF5":
-        virtual = _virtual.stored_elsewhere(path, [at for at in found if at not in drop])
+        virtual = _virtual.stored_elsewhere(path, kept)
         stack.enter_context(_with_their_sources(path, virtual))
+        strings = {at: it for at, it in kept.items() if it.dtype is str and at not in virtual}
+        if _sharing.is_unsafe(strings.values(), others):
+            stack.callback(_close, private := _sharing.open_privately(path, others))
+            kept |= {name: private[name] for name in strings}
     dataset = Dataset(
-        [_variable(name, each) for name, each in found.items() if name not in drop],
+        [_variable(name, each) for name, each in kept.items()],
         {at: _group(group) for at, group in groups.items()},
     )
     for name in (each for each in drop if each in found):

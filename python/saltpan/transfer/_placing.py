@@ -121,6 +121,8 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
             ranked = sorted(named.ranks, key=named.ranks.__getitem__)
             in_order = [it for it in placed if it.is_stored] + [sources[it] for it in ranked]
             may_count_on = _counts_on(in_order, dim, paths[0], is_series=is_series)
+            if not (may_count_on or rules.allow_repeats) and is_series:
+                _check_is_no_restart(in_order, dim, paths[0])
         axis = None
         if (has_labels or may_count_on) and not (rules.allow_repeats and dim == lead):
             ranks = named.ranks if named else {}
@@ -214,6 +216,26 @@ def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bo
     # Files of different variables have the same span.
     moves = [b - a for a, b in pairwise(spans) if is_series or (a != b).any()]
     return bool(moves) and all((it > 0).all() for it in moves)
+
+
+def _check_is_no_restart(sources: Sequence[Summary], dim: str, path: str) -> None:
+    """Raises if numbers that do not count on may still be one clock, which a restart has set back.
+
+    They count within each file if one goes back to the first one's start, or if all end alike.
+    """
+    labels = [each.labels[dim][path] for each in sources]
+    if not all(it.is_numeric for it in labels):
+        return
+    files = [it.numbers.real for it in labels if len(it.raw)]
+    if len({it[-1] for it in files}) < 2 or any(it[0] <= files[0][0] for it in files[1:]):
+        return
+    numbers = np.concatenate(files)
+    if all((np.diff(it) > 0).all() for it in files) and len(np.unique(numbers)) < len(numbers):
+        raise ValueError(
+            f"{path!r} has no date, and repeats from file to file; if those are the same steps, "
+            "give the files in their order without `--from-name`, and pass `--overlap last` or "
+            "`--overlap first`, and if it counts within each file, `--allow-repeats`"
+        )
 
 
 def _start_alike(sources: Sequence[Summary], dim: str, path: str) -> bool:

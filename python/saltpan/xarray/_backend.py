@@ -6,6 +6,7 @@ import contextlib
 import itertools
 import os
 import sys
+import traceback
 from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import Any
@@ -182,11 +183,19 @@ def _open(
 
 
 def _as_given(name: Any) -> Any:
-    """`open_mfdataset` takes each name for a file's, and puts the working directory before it."""
-    caller: Any = sys._getframe()
-    while caller and caller.f_code.co_name != "open_mfdataset":
-        caller = caller.f_back
-    return os.path.relpath(name) if caller and os.path.isabs(name) else name
+    """`open_mfdataset` takes each name for a file's, and puts the working directory before it.
+
+    With `parallel=True` that call is in another thread. Another process's directory is not known.
+    """
+    if not os.path.isabs(name):
+        return name
+    frames = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
+    if any(each.f_code.co_name == "open_mfdataset" for each in frames):
+        return os.path.relpath(name)
+    raise NotFound(
+        f"there are no arrays under {os.fspath(name)!r}, which is a file's path; give a name that "
+        "`saltpan ls` shows, and on a Dask cluster call `open_mfdataset` without `parallel=True`"
+    )
 
 
 def _decode(
