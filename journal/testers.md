@@ -32,7 +32,7 @@ The second had 13 runs, three users and 187 faults, among them dead and full dri
 and showed only CHK4. Its tester's six finds came from reading. Two runs of 80 s at `a3814949`, by a developer and with new seeds, showed nothing.
 
 The third had twelve seeds, three users, 290 faults and about 30,000 confirmed calls, from C, Fortran, Python, MPICH, Open MPI and Dask. It lost nothing, and gave no wrong answer.
-It did not reach spills, quotas, disk errors, rebuilds, imports, mounts or upgrades. One violation is unexplained: in seed 9111, a kept read view got SIGBUS 3.5 s into a cut of three nodes, and should have waited.
+It did not reach spills, quotas, disk errors, rebuilds, imports, mounts or upgrades. Its one violation, in seed 9111, was [LOG1](bug-LOG1-three-holders-away-for-seconds.md).
 
 At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, as [any record without its audit does](unexplained-failures.md#the-record-of-an-upgrade), and was deleted. The whole run with that seed passed.
 

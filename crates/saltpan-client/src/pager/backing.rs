@@ -325,6 +325,11 @@ impl Backing {
         lock(&self.origin).refusal.as_ref().is_some_and(restart_wait::is_final)
     }
 
+    /// Whether it is of an array that is not scratch. Only such bytes are worth a wait for their holders.
+    pub(super) fn is_saved(&self) -> bool {
+        self.opened.as_ref().is_some_and(|it| !it.array.spec.scratch)
+    }
+
     /// Whether the node is back, and the range has yet to be claimed from it.
     pub(super) fn is_returning(&self) -> bool {
         !self.is_lost() && self.link().has_successor()

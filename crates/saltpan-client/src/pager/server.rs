@@ -415,10 +415,14 @@ impl Server {
             let waiters = self.waiters.iter_mut().filter(|waiter| waiter.view == id);
             return waiters.for_each(|waiter| waiter.await_node(Instant::now()));
         }
-        let may_pass = matches!(error, Error::Unavailable(_))
-            && (!view.backing.link().is_broken() || view.backing.is_returning());
+        let may_ask_again = !view.backing.link().is_broken() || view.backing.is_returning();
+        let is_unavailable = matches!(error, Error::Unavailable(_));
+        // Holders count as gone after a few seconds. A pin can report that, but a thread can only die.
+        let may_return = matches!(error, Error::RangeLost { .. }) && view.backing.is_saved();
         let error = view.backing.refusal().unwrap_or(error);
         let is_hopeless = |waiter: &mut Waiter| {
+            let may_pass =
+                may_ask_again && (is_unavailable || may_return && waiter.thread().is_some());
             let pages = view.backing.grains_of(&waiter.bytes);
             let is_its_own = waiter.view == id
                 && runs.iter().all(|run| pages.start <= run.start && run.end <= pages.end);
