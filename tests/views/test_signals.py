@@ -175,6 +175,26 @@ def test_an_early_python_thread_that_blocks_all_signals_may_use_a_view(
     assert finish(stand_ins.start(0, code, preload=preload)) == "0"
 
 
+def test_an_early_thread_that_waits_for_all_signals_may_use_a_view(stand_ins, monkeypatch):
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    code = """
+        import concurrent.futures, pathlib, signal, threading, time
+        thread, every = concurrent.futures.ThreadPoolExecutor(1), signal.valid_signals()
+        own = thread.submit(threading.current_thread).result()
+        status = pathlib.Path(f"/proc/self/task/{own.native_id}/status")
+        def mask():
+            return int(status.read_text().split("SigBlk:")[1].split()[0], 16)
+        thread.submit(signal.pthread_sigmask, signal.SIG_BLOCK, every).result()
+        waiting = thread.submit(signal.sigwait, every)
+        while mask() >> (signal.SIGSEGV - 1) & 1:
+            time.sleep(0.01)
+        with pool.open("a").read() as x:
+            signal.pthread_kill(own.ident, signal.SIGUSR1)
+            print(waiting.result().name, thread.submit(x.item, 1 << 34).result())
+    """
+    assert finish(stand_ins.start(0, code, preload=False)) == "SIGUSR1 0"
+
+
 def test_an_early_timer_may_use_a_view_and_all_threads_still_change_user(run_c):
     source = r"""
         static void report(union sigval unused) { exit(!printf("%d\n", fault())); }

@@ -4,6 +4,8 @@
 //! is sent the one by which that makes all threads call `setuid`. Its handler ignores one that was queued.
 
 use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::OnceLock;
 
 use super::threads;
@@ -48,10 +50,25 @@ pub(super) fn unblock_faults_in_other_threads() {
 
 /// The library's own threads touch no view.
 fn blocks_faults(thread: u32) -> bool {
-    let status = threads::read(thread, "status");
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();
-    let blocked = u64::from_str_radix(field("SigBlk:"), 16).unwrap_or(0);
+    let field = |name| {
+        let status = threads::read(thread, "status");
+        status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim().to_owned()
+    };
+    let shown = || u64::from_str_radix(&field("SigBlk:"), 16).unwrap_or(0);
+    // The thread may begin or end a wait between two looks.
+    let blocked = shown() | awaited(thread).unwrap_or(0) | shown();
     blocked & (1 << (libc::SIGSEGV - 1)) != 0 && !field("Name:").starts_with("saltpan-")
+}
+
+/// The signals for which a thread is in `sigwait`. The kernel takes them out of its mask until it returns.
+fn awaited(thread: u32) -> Option<u64> {
+    let call = threads::read(thread, "syscall");
+    let address = call.strip_prefix(&format!("{} 0x", libc::SYS_rt_sigtimedwait))?;
+    let address = u64::from_str_radix(address.split(' ').next()?, 16).ok()?;
+    let mut set = [0; MASK_BYTES];
+    // The set may be gone by now, and then this fails where a load would crash.
+    File::open(threads::file(thread, "mem")).ok()?.read_exact_at(&mut set, address).ok()?;
+    Some(u64::from_ne_bytes(set))
 }
 
 /// Says whether [`handle`] now gets the signal.
