@@ -2,7 +2,7 @@
 # sbatch team.sbatch RANKS PROGRAM [ARGS...]
 #
 # For a program that uses steps. It goes on with the machines that are left when one dies or is
-# drained, and carries on from its last step if the job is requeued.
+# drained. If none is left the job is requeued, and carries on from its last step.
 #SBATCH --job-name=saltpan-team
 #SBATCH --nodes=8
 #SBATCH --exclusive
@@ -11,6 +11,7 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 set -u
+most_restarts=5
 ranks=$1
 shift
 
@@ -19,6 +20,23 @@ srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 --whole \
 # srun fails if any machine has, so the pool is asked how the job ended.
 saltpan job --check "$SLURM_JOB_ID" >&2 && exit
 # This machine's node may be one that was lost, so the other machines ask too.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
-    sh -c "! saltpan job --check $SLURM_JOB_ID >/dev/null 2>&1 || echo 'The job has finished.'" |
-    sort -u | grep . >&2
+ends=$(srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 \
+    sh -c "saltpan job --check $SLURM_JOB_ID >/dev/null 2>&1; echo \$?" | sort -u)
+if echo "$ends" | grep -qx 0; then
+    echo 'The job has finished.' >&2
+    exit
+fi
+# Status 75 says that the job ran out of nodes, or that the machine's node does not answer.
+[ "$ends" = 75 ] || exit 1
+job=$SLURM_JOB_ID
+if [ "${SLURM_ARRAY_JOB_ID:-}" = "$job" ]; then
+    # An array's last task has the array's id, which to scontrol means every task.
+    job=${job}_$SLURM_ARRAY_TASK_ID
+fi
+# SLURM_RESTART_COUNT may be that of the job that submitted this one.
+restarts=$(scontrol show job "$job" | sed -n 's/.* Restarts=\([0-9]*\) .*/\1/p')
+if [ "$restarts" -lt $most_restarts ]; then
+    echo "the saltpan nodes of this job are all down or drained; requeueing the job" >&2
+    scontrol requeue "$job"
+fi
+exit 75

@@ -28,5 +28,9 @@ def test_a_finished_team_job_is_completed_whichever_node_it_lost(case: str) -> N
     assert passes(f"test_first_machine[{case}]")
 
 
+def test_a_team_job_is_requeued_if_its_last_machine_is_drained(case: str) -> None:
+    assert passes(f"test_last_machine[{case}]")
+
+
 def test_the_hook_does_not_complete_a_drain_under_a_suspended_job(case: str) -> None:
     assert passes(f"test_suspension[{case}]")

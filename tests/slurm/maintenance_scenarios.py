@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import pytest
 
 from history import cluster as clusters
-from jobs.launching import python
+from jobs.launching import python, report
 from slurm import cluster
 from slurm.cluster import Slurm
 from standins import StandIns, wait_until
@@ -60,6 +60,36 @@ def test_first_machine(stand_ins: StandIns, slurm: Slurm, node: int) -> None:
     state = ending(slurm, job)
     assert stand_ins.connect(4).open("u")[:].tolist() == [4] * 3
     assert state == "COMPLETED"
+
+
+@pytest.mark.parametrize("case", ["trigger", "control"])
+def test_last_machine(stand_ins: StandIns, slurm: Slurm, case: str) -> None:
+    """In the control the program fails by itself."""
+    code = """
+        u = pool.open("u")
+        for step in team.steps(10**6):
+            with step.transaction(u.update(np.s_[team.rank : team.rank + 1])) as (x,):
+                x += 1
+            if step.number == 2 and sys.argv[1] == "control":
+                os._exit(7)
+            time.sleep(0.1)
+            if Path("go").exists():
+                step.finish()
+    """
+    options = "--parsable", "--nodes=1", "--output=%j.out", cluster.DEPLOY / "team.sbatch"
+    job = slurm.run("sbatch", *options, 3, *python(code), case).strip()
+    u = stand_ins.connect(4).open("u")
+    wait_until(lambda: u[0] > 1, "two steps")
+    if case == "trigger":
+        machine = slurm.show("job", job, "BatchHost")
+        slurm.run("scontrol", "update", f"NodeName={machine}", "State=DRAIN", "Reason=fan")
+    wait_until(lambda: slurm.show("job", job, "JobState") in ("PENDING", "FAILED"), "its end")
+    assert slurm.show("job", job, "Restarts") == str(int(case == "trigger"))
+    if case == "trigger":
+        # Slurm revokes a launch in the second of the requeue.
+        slurm.run("scontrol", "update", f"JobId={job}", "StartTime=now+2")
+        assert ending(slurm, job) == "COMPLETED"
+        assert u[:].tolist() == [report(stand_ins, job)["steps"]] * 3
 
 
 @pytest.mark.parametrize("case", ["trigger", "control"])

@@ -12,6 +12,8 @@ const FAILED: u8 = 1;
 const USAGE: u8 = 2;
 /// `EEXIST`. It tells systemd not to restart a clone, which would take over at the next chance.
 const DUPLICATE_NODE: u8 = 17;
+/// `EX_TEMPFAIL`. The pool has stopped a job or cannot say how it ended, so `team.sbatch` requeues it.
+pub const TRY_AGAIN: u8 = 75;
 /// `EADDRINUSE`. It tells `up` to try a stand-in on another port.
 pub const PORT_IN_USE: u8 = 98;
 

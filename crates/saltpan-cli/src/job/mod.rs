@@ -8,11 +8,12 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
-use saltpan_proto::Size;
 use saltpan_proto::job::{Activity, JobRecord};
+use saltpan_proto::{Error, Size};
 
 use self::steps::Steps;
 use crate::accounts::{user_id, user_name};
+use crate::exit::{JobFailed, TRY_AGAIN};
 use crate::table;
 use crate::target::Target;
 use crate::words::{count, duration, now_s, percent};
@@ -33,12 +34,21 @@ pub struct JobArgs {
     /// Print every metric, as JSON
     #[arg(long)]
     json: bool,
-    /// Fail, with the job's own exit status, unless `saltpan run` has finished it
+    /// Fail, with the job's own exit status, unless `saltpan run` has finished it; with 75 if the pool does not answer
     #[arg(long, requires = "job")]
     check: bool,
 }
 
 pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
+    report(target, args).map_err(|error| match error.downcast_ref() {
+        Some(Error::Unavailable(_)) if args.check => {
+            JobFailed { status: TRY_AGAIN, message: format!("{error:#}") }.into()
+        }
+        _ => error,
+    })
+}
+
+fn report(target: &Target, args: &JobArgs) -> Result<()> {
     let uid = args.user.as_deref().map(user_id).transpose()?;
     let pool = target.connect()?;
     let mut jobs = pool.jobs(args.job.as_deref())?;
