@@ -1,8 +1,11 @@
 //! Where the launchers of a job see each other: the latest post from each node, and its age.
 //!
-//! A post goes to all of the board's homes, so that the loss of two costs no time.
+//! A post goes to all of the board's homes, so that the loss of two costs no time. Two launchers with
+//! no home in common would each take the other for lost, so a node that reaches only one home also
+//! posts through other nodes.
 
 use std::collections::{BTreeMap, HashMap};
+use std::iter::successors;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -17,11 +20,35 @@ use super::peers::Peers;
 
 /// After one home has answered, the others get this long.
 const SLOW_HOME: Duration = Duration::from_millis(150);
+/// So many relays are asked at once, and they get this long.
+const RELAYS: usize = 3;
+const SLOW_RELAY: Duration = Duration::from_millis(400);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 const MEMORY_PER_POST: u64 = 256 << 10;
 
 /// Posts at every home, and gives the freshest of what they have from each node.
 pub(super) async fn post(peers: &Peers, request: PostRequest) -> Result<Option<Vec<Post>>> {
+    let (mut boards, is_majority) = post_at_homes(peers, request.clone()).await;
+    if boards.is_empty() {
+        return Err(Error::Unavailable("this node reaches no other; see `saltpan status`".into()));
+    }
+    if !is_majority {
+        let relayed = tokio::time::timeout(SLOW_RELAY, post_through_relays(peers, request)).await;
+        boards.extend(relayed.ok().flatten());
+    }
+    Ok(merge(peers, boards))
+}
+
+/// Posts for a node that reaches too few of the homes.
+pub(super) async fn relay(peers: &Peers, request: PostRequest) -> Response {
+    match post_at_homes(peers, request).await {
+        (boards, true) => Response::Board(merge(peers, boards)),
+        _ => Response::Unreachable,
+    }
+}
+
+/// The answers of the homes, and whether most have given one.
+async fn post_at_homes(peers: &Peers, request: PostRequest) -> (Vec<Option<Vec<Post>>>, bool) {
     let (uid, homes) = (request.uid, peers.homes(&(request.uid, &request.board)));
     let request = Request::Post(request);
     let mut calls =
@@ -33,16 +60,31 @@ pub(super) async fn post(peers: &Peers, request: PostRequest) -> Result<Option<V
             timeout = SLOW_HOME;
         }
     }
-    if boards.is_empty() {
-        return Err(Error::Unavailable("this node reaches no other; see `saltpan status`".into()));
+    let is_majority = 2 * boards.len() > homes.len();
+    (boards, is_majority)
+}
+
+/// The answer of the first relay that reaches most homes, if any does.
+async fn post_through_relays(peers: &Peers, request: PostRequest) -> Option<Option<Vec<Post>>> {
+    let (uid, own, request) = (request.uid, request.from, Request::RelayPost(request));
+    let relays = successors(peers.next_relay(own, None), |&it| peers.next_relay(own, Some(it)));
+    let mut calls =
+        FuturesUnordered::from_iter(relays.take(RELAYS).map(|it| peers.call(uid, it, &request)));
+    while let Some(response) = calls.next().await {
+        if let Some(Response::Board(posts)) = response {
+            return Some(posts);
+        }
     }
-    Ok(Option::<Vec<_>>::from_iter(boards).map(|boards| {
-        let mut posts = boards.concat();
-        posts.sort_by_key(|post| (post.node, post.age_ms));
-        posts.dedup_by_key(|post| post.node);
-        posts.iter_mut().for_each(|post| post.is_down = peers.is_down(post.node));
-        posts
-    }))
+    None
+}
+
+/// Nothing if any home has picked another poster.
+fn merge(peers: &Peers, boards: Vec<Option<Vec<Post>>>) -> Option<Vec<Post>> {
+    let mut posts = Option::<Vec<_>>::from_iter(boards)?.concat();
+    posts.sort_by_key(|post| (post.node, post.age_ms));
+    posts.dedup_by_key(|post| post.node);
+    posts.iter_mut().for_each(|post| post.is_down = peers.is_down(post.node));
+    Some(posts)
 }
 
 struct Board {

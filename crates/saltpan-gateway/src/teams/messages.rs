@@ -30,6 +30,8 @@ pub(super) enum Request {
     Restarting { to: u64 },
     /// A `Register` for a home that the caller cannot reach. Answered as that is, or by `Unreachable`.
     RegisterAt(NodeId, TeamId, Entry),
+    /// Passes a post on to its homes. Answered by `Board` if most answer, and else by `Unreachable`.
+    RelayPost(PostRequest),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -135,6 +135,7 @@ impl Teams {
                 Response::Alive
             }
             Request::Post(request) => Response::Board(self.boards.post(request, &self.peers)),
+            Request::RelayPost(request) => board::relay(&self.peers, request).await,
         }
     }
 }
