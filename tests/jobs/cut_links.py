@@ -12,6 +12,7 @@ from history.cluster import Cluster, wait_until
 from history.network import Network
 from jobs.launching import python
 
+UNNAMED = 3
 SHORT = "for step in team.steps(2): team.barrier()"
 COUNTING = """
     counts = pool.create("counts", team.size, "i8")
@@ -82,7 +83,34 @@ def cut_under_a_job(dir: Path, links: int) -> None:
             assert [launcher.wait(230) for launcher in launchers] == [0] * len(workers)
 
 
+def split_launchers(dir: Path, links: int) -> None:
+    """A job's name decides its homes. For one name in ten, these two launchers share none."""
+    with running(dir, 5) as cluster, contextlib.ExitStack() as jobs:
+        node, *peers = [it["id"] for it in cluster.status(0)["nodes"] if not it["leader"]]
+        cut(cluster, node, peers[:links])
+        # The step outlasts the 5 s after which a silent launcher is lost.
+        code, pair = "for step in team.steps(1): time.sleep(7)", [node, peers[0]]
+        started = [jobs.enter_context(launched(cluster, job, pair, code)) for job in range(1, 21)]
+        assert [[it.wait(180) for it in launchers] for launchers in started] == [[0, 0]] * 20
+
+
+def ask_for_status(dir: Path, links: int) -> None:
+    """It exits with `UNNAMED` if only the last check fails."""
+    with running(dir, 5) as cluster:
+        nodes = sorted(cluster.status(0)["nodes"], key=lambda it: not it["leader"])
+        leader, node, *peers = [it["id"] for it in nodes]
+        cut(cluster, node, peers[:links])
+        if not wait_until(lambda: cluster.status(leader)["health"] != "healthy", 15):
+            sys.exit(UNNAMED)
+
+
 if __name__ == "__main__":
     scenario, folder, links = sys.argv[1:]
     os.chdir(folder)
-    {"starting": start_jobs, "running": cut_under_a_job}[scenario](Path(folder), int(links))
+    scenarios = {
+        "starting": start_jobs,
+        "running": cut_under_a_job,
+        "split": split_launchers,
+        "status": ask_for_status,
+    }
+    scenarios[scenario](Path(folder), int(links))

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from history.network import isolating_command
+from jobs.cut_links import UNNAMED
 from jobs.launching import as_by_srun, launched, python, report
 from standins import COMMAND, wait_until
 
@@ -174,6 +175,20 @@ def test_a_job_leaves_the_node_that_is_cut_off_from_some(public_dir: Path, links
     assert _run_beside_cut_links("running", public_dir, links) == 0
 
 
+@pytest.mark.waits
+def test_launchers_that_cannot_reach_each_other_do_not_take_turns(public_dir: Path) -> None:
+    assert _run_beside_cut_links("split", public_dir, 2) == 0
+
+
+@pytest.mark.waits
+@pytest.mark.open_bug("APP7", shows="often")
+def test_status_tells_of_a_node_that_is_cut_off_from_some(public_dir: Path) -> None:
+    status = _run_beside_cut_links("status", public_dir, 2)
+    if status not in (0, UNNAMED):
+        pytest.fail("the pool did not start")
+    assert status == 0
+
+
 @pytest.mark.parametrize("case", ["restarted", "control"])
 def test_a_team_that_is_forming_outlives_a_restart(
     start_pool, usual_restart_wait: None, case: str
@@ -206,6 +221,35 @@ def test_a_team_outlives_a_restart_while_one_of_a_nodes_ranks_has_made_no_call(
     stand_ins.up()
     go.touch()
     assert [rank.finish() for rank in ranks] == ["3"] * 3
+
+
+@pytest.mark.parametrize(
+    "pause",
+    ["brief", pytest.param("long", marks=pytest.mark.open_bug("KN14"))],
+)
+def test_a_team_outlives_a_restart_while_only_some_ranks_have_their_shared_memory(
+    start_pool, usual_restart_wait: None, pause: str
+) -> None:
+    stand_ins = start_pool(3)
+    code = """
+        import os
+        print(os.getpid(), flush=True)
+        team.rank or input()
+        print(team.allreduce(1))
+    """
+    first, second = as_by_srun(stand_ins, [1, 1], code)
+    pids = [int(first.hear()), int(second.hear())]
+    time.sleep(1)  # For the second rank to make its call.
+    os.kill(pids[1], signal.SIGSTOP)
+    first.tell()
+    wait_until(lambda: "saltpan-team" in Path(f"/proc/{pids[0]}/maps").read_text(), "its memory")
+    with stand_ins.dying(1, cleanly=True):
+        if pause == "brief":
+            time.sleep(0.3)
+            os.kill(pids[1], signal.SIGCONT)
+    os.kill(pids[1], signal.SIGCONT)
+    stand_ins.up()
+    assert [first.finish(), second.finish()] == ["2"] * 2
 
 
 @pytest.mark.parametrize("name", [".jobs-0", "other"], ids=["taken", "control"])

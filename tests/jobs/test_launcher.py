@@ -11,7 +11,7 @@ import time
 import pytest
 
 from jobs.launching import failure, launched, python, report, wait_until_gone
-from standins import COMMAND
+from standins import COMMAND, wait_until
 
 
 @pytest.mark.parametrize(
@@ -138,3 +138,21 @@ def test_a_terminal_gets_a_progress_bar(stand_ins, tmp_path):
         while b"step 3/7" not in shown:
             shown += os.read(screen, 4096)
     assert job.returncode == 0
+
+
+def test_a_launcher_on_a_node_that_does_not_exist_fails_at_once(stand_ins):
+    task = {"SLURM_JOB_ID": "5", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "2", "SLURM_PROCID": "0"}
+    with launched(stand_ins, 2, ["true"], SALTPAN_NODE="99", **task) as job:
+        assert job.wait(30) == 1
+        assert "has no stand-in that runs programs" in failure(job)[1]
+
+
+@pytest.mark.waits
+def test_a_spare_launcher_that_loses_the_pool_does_not_report_success(start_pool):
+    stand_ins = start_pool(3)
+    task = {"SLURM_JOB_ID": "5", "SLURM_STEP_ID": "0", "SLURM_NTASKS": "4", "SLURM_PROCID": "3"}
+    with launched(stand_ins, 2, ["true"], **task) as job:
+        wait_until(lambda: stand_ins.command("job", 5, check=False).stdout.count("not ended"), "it")
+        stand_ins.kill(0, 1, 2)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            assert job.wait(8) != 0

@@ -1,6 +1,8 @@
-"""Jobs that end for a fault of the pool, where they should carry on."""
+"""A rank that fails for a fault of the pool is started again."""
 
 import os
+import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -10,7 +12,7 @@ import pytest
 
 from history.network import isolating_command
 from jobs import cut_links
-from jobs.launching import python
+from jobs.launching import launched, python, report
 from standins import wait_until
 
 READING = """
@@ -35,14 +37,65 @@ SPILLING = """
 """
 
 
+def test_a_rank_that_cannot_connect_to_a_stopping_node_is_started_again(start_pool, tmp_path):
+    code = """
+import os, sys, time, saltpan
+print("started")
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.01)
+team, counts = saltpan.team(), saltpan.connect().open("counts")
+for step in team.steps(3):
+    with step.transaction(counts.update(slice(team.rank, team.rank + 1))) as (y,):
+        y += 1
+"""
+    stand_ins = start_pool(4)
+    node, pool = int(stand_ins.leader() == 0), stand_ins.connect(3)
+    counts, held = pool.create("counts", 2, "i8"), pool.create("held", 1 << 18, "i8")
+    command = [sys.executable, "-c", code, tmp_path / "go"]
+
+    def refuses_connections() -> bool:
+        with socket.socket(socket.AF_UNIX) as probe:
+            return probe.connect_ex(f"{stand_ins.dir}/run/node-{node}.sock") != 0
+
+    with launched(stand_ins, 2, command, "--uses-steps") as job, held.update(slice(0, 1)):
+        assert [job.hear(), job.hear()] == ["started"] * 2
+        # A commit that is under way keeps the node running after it has stopped listening.
+        stand_ins.start(node, "a = pool.open('held'); a[1] = a[2]; a[:1] = 1")
+        wait_until(lambda: "waits" in stand_ins.command("locks").stdout, "the write to wait")
+        with stand_ins.dying(node, cleanly=True):
+            wait_until(refuses_connections, "the node to stop listening")
+            (tmp_path / "go").touch()
+        stand_ins.up()
+        job.finish()
+    assert counts[:].tolist() == [3, 3]
+
+
+def test_a_job_is_restarted_whose_launcher_had_not_heard_of_its_steps(start_pool, tmp_path):
+    code = """
+        is_first = not Path(sys.argv[1]).exists()
+        team.transient("is_first")
+        if is_first:
+            os.kill(os.getppid(), signal.SIGSTOP)
+        counts = pool.create("counts", 1, "i8")
+        for step in team.steps(4):
+            if is_first and step.number == 2:
+                Path(sys.argv[1]).touch()
+                time.sleep(600)
+            with step.transaction(counts.update()) as (y,):
+                y += 1
+    """
+    stand_ins = start_pool(4)
+    with launched(stand_ins, 1, [*python(code), tmp_path / "reached"], "--name", "early") as job:
+        wait_until((tmp_path / "reached").exists, "the third step")
+        stand_ins.kill(0)
+        os.kill(job.pid, signal.SIGCONT)
+        job.finish()
+    assert stand_ins.connect(1).open("counts")[:].tolist() == [4]
+    assert report(stand_ins, "early")["latest_restarts"][0]["after_steps"] == 2
+
+
 @pytest.mark.waits
-@pytest.mark.parametrize(
-    "fault",
-    [
-        pytest.param("links", marks=pytest.mark.open_bug("APP7", shows="often")),
-        pytest.param("disk", marks=pytest.mark.open_bug("APP10", shows="often")),
-    ],
-)
+@pytest.mark.parametrize("fault", ["links", "disk"])
 def test_a_job_leaves_a_node_whose_reads_fail(public_dir, fault):
     if not (isolating := isolating_command()):
         pytest.skip("needs network namespaces and nftables")

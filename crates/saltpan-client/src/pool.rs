@@ -15,7 +15,7 @@ use crate::connection::{self, Connection};
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
-use crate::team::guard;
+use crate::team::{Complaint, guard};
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Expected, Hints, Index,
@@ -365,6 +365,7 @@ impl Pool {
     /// Makes a call that can be made twice. It waits for a node that is restarting.
     pub(crate) fn call(&self, call: Call) -> Result<Reply> {
         self.repeating(|session, wait_limit| session.link.call(call.clone(), wait_limit))
+            .inspect_err(|error| Complaint::Call.make_about(error))
     }
 
     /// Makes a call about the pool's own state, whose caller wants to hear at once if the node has gone.

@@ -18,7 +18,7 @@ use crate::remote::{Remote, RemoteRange};
 use crate::renewal::{Begun, Renewals};
 use crate::restart_wait::is_final;
 use crate::session::Session;
-use crate::team::guard;
+use crate::team::{Complaint, guard};
 use crate::view::interleaved;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
@@ -185,6 +185,7 @@ impl Transaction {
             return Err(Error::BadValue("only a read range can be gathered from".into()));
         }
         open.reading(range, |remote, _| crate::gather::read(remote, lattice, out))
+            .inspect_err(|error| Complaint::Read.make_about(error))
     }
 
     /// Copies bytes of a range out, the transaction's own writes included. Of a write-only
@@ -192,13 +193,14 @@ impl Transaction {
     pub fn read_into(&self, range: usize, packed_offset: u64, out: &mut [u8]) -> Result<()> {
         let open = self.open()?;
         let range = open.range(range, packed_offset, out.len())?;
-        match &*range.view() {
+        let read = match &*range.view() {
             Some(view) if range.intent.writes() => view.read(packed_offset, out),
             _ => {
                 range.check_readable(packed_offset..packed_offset + out.len() as u64)?;
                 open.reading(range, |remote, _| copy::read(remote, packed_offset, out))
             }
-        }
+        };
+        read.inspect_err(|error| Complaint::Read.make_about(error))
     }
 
     /// The nodes that hold a range's committed bytes, each with about how many, the most first. A
@@ -239,6 +241,11 @@ impl Transaction {
 
     /// Copies bytes into a range. The range's other bytes keep their value.
     pub fn write_from(&self, range: usize, packed_offset: u64, bytes: &[u8]) -> Result<()> {
+        self.copy_in(range, packed_offset, bytes)
+            .inspect_err(|error| Complaint::Call.make_about(error))
+    }
+
+    fn copy_in(&self, range: usize, packed_offset: u64, bytes: &[u8]) -> Result<()> {
         let open = self.open()?;
         let (position, range) = (range, open.range(range, packed_offset, bytes.len())?);
         if !range.intent.writes() {

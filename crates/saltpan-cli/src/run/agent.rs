@@ -10,13 +10,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use saltpan_client::team::Complaint;
 use saltpan_client::team::record::{Phase, Plan, Record, digest};
 use saltpan_client::{Pool, limit_restart_wait};
 use saltpan_proto::codec;
-use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
+use saltpan_proto::team::{Post, Progress, Report, TeamCall, TeamReply};
 
 pub use super::decision::LOST_AFTER;
-use super::decision::{CRASHED_AFTER, Decider, Heard, Limits, Status};
+use super::decision::{CRASHED_AFTER, Decider, Disruption, Heard, Limits, Status};
 use super::launch::{Launch, Site};
 use super::output::Output;
 use super::ranks::{Ranks, Standing};
@@ -216,6 +217,14 @@ impl Agent {
         let Some(mut plan) = memory.decider.decide(&record.plan, &heard, now) else {
             return Ok(false);
         };
+        // A node that dies takes along what its agent had not yet heard of the job's first steps.
+        let is_stepless = matches!(plan.phase, Phase::Stopped { .. }) && !plan.uses_steps;
+        if is_stepless && let Ok(Progress { total_steps: steps @ 1.., .. }) = record.progress(&pool)
+        {
+            self.job.uses_steps.store(true, SeqCst);
+            memory.total_steps = memory.total_steps.max(steps);
+            return Ok(false);
+        }
         if plan.phase == Phase::Finished && record.progress(&pool)?.steps > 0 {
             let why = "the program exited although a loop of its job has steps left".into();
             plan.phase = Phase::Stopped { status: 1, why };
@@ -235,7 +244,7 @@ impl Agent {
             it.first_exited()
         });
         let call = TeamCall::Follow { team: record.plan.team(), exited };
-        let TeamReply::Report(report) = pool.team_call(call)? else { bail!("no report") };
+        let TeamReply::Report(mut report) = pool.team_call(call)? else { bail!("no report") };
         let has_ranks = placement.contains(&self.site.node);
         let had_ranks_at =
             std::mem::replace(&mut memory.had_ranks_at, has_ranks.then(Instant::now));
@@ -263,10 +272,14 @@ impl Agent {
         if placement.first() == Some(&self.site.node) {
             self.job.output.show(verdict);
         }
-        let ranks = self.ranks.lock();
+        let mut ranks = self.ranks.lock();
         if self.is_retired.load(SeqCst) || self.job.newest().0.attempt != attempt {
             bail!("the ranks have been taken away");
         }
+        // A job that cannot be restarted ends with its rank's status, whatever the cause.
+        let complaint = ranks.as_mut().and_then(|it| it.complaint(verdict.progress));
+        let complaint = complaint.filter(|_| self.job.uses_steps());
+        report.is_disturbed |= complaint.is_some();
         let is_orphaned = memory.orphaned == Some(attempt);
         let ranks = match ranks.as_ref() {
             Some(ranks) => ranks.standing(report.broken.as_ref()),
@@ -275,11 +288,17 @@ impl Agent {
         };
         let quotes = ranks.failure.iter().map(|it| (it.words.clone(), it.quote.clone()));
         self.job.quotes.lock().extend(quotes);
+        let disruption = match ranks.failure {
+            _ if is_orphaned || memory.following != Some((attempt, report.nonce)) => {
+                Disruption::Restart
+            }
+            Some(_) if report.is_interrupted => Disruption::Restart,
+            Some(_) if complaint == Some(Complaint::Read) => Disruption::FailedRead,
+            _ => Disruption::None,
+        };
         Ok(Status {
             attempt,
-            is_disrupted: is_orphaned
-                || memory.following != Some((attempt, report.nonce))
-                || report.is_interrupted && ranks.failure.is_some(),
+            disruption,
             is_back,
             uses_steps: self.job.uses_steps(),
             total_steps: memory.total_steps,
@@ -303,7 +322,7 @@ impl Agent {
                 command.envs(saltpan_client::team::rank_variables(&team, rank, fence));
                 (rank, command)
             };
-            *ranks = Some(Ranks::new(record.plan.attempt, own.into_iter().map(command).collect()));
+            *ranks = Some(Ranks::new(record.plan.attempt, own.into_iter().map(command).collect())?);
         }
         Ok(())
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::placement::place;
 use super::ranks::{Failure, Standing};
+use crate::exit::TRY_AGAIN;
 
 /// A node that has been absent for this long is lost to the job.
 pub const LOST_AFTER: Duration = ABSENCE_LIMIT;
@@ -24,12 +25,23 @@ const GRACE: Duration = Duration::from_secs(10);
 /// How long a job waits while none of its nodes is in service yet.
 const POOL_START: Duration = Duration::from_secs(60);
 
+/// What a node has done to its part of a job. New kinds go last, since one job's launchers may be of
+/// different releases.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disruption {
+    #[default]
+    None,
+    /// It has restarted or lost its lease, and that has cost it its team or a rank.
+    Restart,
+    /// It has failed a read in the present step, and a rank has failed since.
+    FailedRead,
+}
+
 /// An agent's post.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub attempt: u32,
-    /// The node has restarted or lost its lease, and that has cost it its team or a rank.
-    pub is_disrupted: bool,
+    pub disruption: Disruption,
     /// This attempt began without the node, which was back before [`LOST_AFTER`], and wants its ranks.
     pub is_back: bool,
     pub uses_steps: bool,
@@ -213,6 +225,8 @@ impl Decider {
         } else {
             plan.shunned.clear();
         }
+        // A read is given up only after a long time, so that node gets no second chance.
+        plan.shunned.extend(survey.unreadable());
         let mut plan = self.start(plan, board);
         if plan.phase == Phase::Running {
             plan.note_restart(now_s, steps, why);
@@ -228,7 +242,7 @@ impl Decider {
             nodes.retain(|node| !plan.shunned.contains(node));
         }
         if nodes.is_empty() {
-            return stop(plan, 1, "none of the job's nodes is in service".into());
+            return stop(plan, TRY_AGAIN, "none of the job's nodes is in service".into());
         }
         let placement = place(plan.ranks as usize, &nodes, &plan.placement);
         Plan { attempt: plan.attempt + 1, placement, phase: Phase::Running, ..plan }
@@ -244,7 +258,9 @@ impl Survey<'_> {
         let is_leaving = !nodes(|it| it.report.verdict.is_leaving).is_empty();
         let draining = nodes(|it| it.report.is_draining);
         let is_disturbed = !nodes(|it| it.report.is_disturbed).is_empty();
-        (said(&self.lost, "lost").or_else(|| said(&nodes(|it| it.is_disrupted), "restarted")))
+        let restarted = nodes(|it| it.disruption == Disruption::Restart);
+        (said(&self.lost, "lost").or_else(|| said(&restarted, "restarted")))
+            .or_else(|| said(self.unreadable().as_slice(), "unable to read from the pool"))
             .or_else(|| said(self.unreachable().as_slice(), "out of reach"))
             .or_else(|| {
                 is_leaving.then(|| {
@@ -266,8 +282,18 @@ impl Survey<'_> {
             }
         }
         let unreachable = blamed.into_iter().max_by_key(|it| it.1).map(|it| it.0);
-        let is_explained = !self.lost.is_empty() || self.posts.iter().any(|it| it.1.is_disrupted);
-        unreachable.filter(|_| !is_explained)
+        unreachable.filter(|_| !self.is_explained())
+    }
+
+    /// A node whose reads have failed, although none has been lost or has restarted. It is one at
+    /// most, so that an outage of the whole pool does not crowd the ranks on a few nodes.
+    fn unreadable(&self) -> Option<NodeId> {
+        let first = self.posts.iter().find(|it| it.1.disruption == Disruption::FailedRead);
+        first.map(|it| it.0).filter(|_| !self.is_explained())
+    }
+
+    fn is_explained(&self) -> bool {
+        !self.lost.is_empty() || self.posts.iter().any(|it| it.1.disruption == Disruption::Restart)
     }
 
     /// That of the rank which broke the team, or else the earliest.
@@ -378,9 +404,33 @@ mod tests {
     }
 
     #[test]
+    fn a_job_leaves_one_node_at_most_for_failed_reads() {
+        for failing in [1..2, 1..3] {
+            let ended = outcome(|tick, node, status| {
+                if failing.contains(&node) && tick >= 10 {
+                    fail(status);
+                    status.disruption = Disruption::FailedRead;
+                }
+                true
+            });
+            let (_, plan) = ended.unwrap();
+            assert_eq!(plan.restarts[0].why, "node 1 was unable to read from the pool");
+            assert_eq!(plan.placement, [0, 0, 2].map(NodeId));
+        }
+    }
+
+    #[test]
+    fn a_post_of_an_earlier_release_means_what_it_did() {
+        use saltpan_proto::codec::{decode, encode};
+        assert_eq!(decode(&encode(&[false, true])), Ok([Disruption::None, Disruption::Restart]));
+    }
+
+    #[test]
     fn a_node_that_restarts_gets_its_ranks_back_once_it_has_joined() {
         let ended = outcome(|tick, node, status| {
-            status.is_disrupted = node == 1 && tick >= 10;
+            if node == 1 && tick >= 10 {
+                status.disruption = Disruption::Restart;
+            }
             status.report.is_up = node != 1 || !(10..30).contains(&tick);
             true
         });

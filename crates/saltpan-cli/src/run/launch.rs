@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use saltpan_client::Pool;
 use saltpan_proto::NodeId;
 
@@ -61,6 +61,13 @@ impl Launch {
                 };
                 let own =
                     pool.nodes.iter().filter(|node| node.runs_programs() && is_own(node.id.0));
+                // Some tasks may have no site, but a job in which none has would wait for ever.
+                let is_known = !is_attached || pool.nodes.iter().any(|it| is_own(it.id.0));
+                ensure!(
+                    is_known && pool.nodes.iter().any(|it| it.runs_programs()),
+                    "this launcher has no stand-in that runs programs; check SALTPAN_NODE, and see \
+                     `saltpan status`"
+                );
                 let own = own.map(|it| Site {
                     node: it.id,
                     socket: it.socket.clone(),

@@ -113,7 +113,8 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
             record_stop(job, Phase::Stopped { status, why: why.into() });
             return Err(stopped(name, job.uses_steps(), status, why.into()));
         }
-        if silence > agent::LOST_AFTER && agents.iter().all(|agent| agent.has_left()) {
+        let has_left = !agents.is_empty() && agents.iter().all(|agent| agent.has_left());
+        if silence > agent::LOST_AFTER && has_left {
             return Ok(());
         }
         if silence > CONTACT_LIMIT {

@@ -8,7 +8,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
-use saltpan_proto::team::Break;
+use saltpan_client::team::{Complaint, Complaints};
+use saltpan_proto::team::{Break, Progress};
 use serde::{Deserialize, Serialize};
 
 use super::output::{Output, Relay};
@@ -80,12 +81,26 @@ pub struct Ranks {
     watchdog: Option<Child>,
     ranks: Vec<Rank>,
     cannot_start: Option<io::Error>,
+    complaints: Complaints,
+    /// The most telling that [`Self::poll`] has taken since the last [`Self::complaint`].
+    new_complaint: Option<Complaint>,
+    /// Likewise since the job reached this progress.
+    step_complaint: (Progress, Option<Complaint>),
 }
 
 impl Ranks {
     /// None runs before [`Self::start_some`].
-    pub fn new(attempt: u32, waiting: VecDeque<(u32, Command)>) -> Self {
-        Self { attempt, waiting, watchdog: None, ranks: Vec::new(), cannot_start: None }
+    pub fn new(attempt: u32, waiting: VecDeque<(u32, Command)>) -> io::Result<Self> {
+        Ok(Self {
+            attempt,
+            waiting,
+            watchdog: None,
+            ranks: Vec::new(),
+            cannot_start: None,
+            complaints: Complaints::listen(rand::random())?,
+            new_complaint: None,
+            step_complaint: Default::default(),
+        })
     }
 
     /// Starts ranks for a short while, so that an agent with many is not silent for long.
@@ -117,7 +132,7 @@ impl Ranks {
         while started.elapsed() < START_SLICE
             && let Some((number, mut command)) = self.waiting.pop_front()
         {
-            command.process_group(group).stdin(Stdio::null());
+            command.process_group(group).stdin(Stdio::null()).envs([self.complaints.variable()]);
             let relay = output.relay(&mut command)?;
             self.ranks.push(Rank { number, process: command.spawn()?, relay, exit: None });
         }
@@ -129,7 +144,18 @@ impl Ranks {
         for rank in self.ranks.iter_mut().filter(|rank| rank.exit.is_none()) {
             rank.exit = rank.process.try_wait().ok().flatten().map(|it| (Instant::now(), it));
         }
+        // A rank complains before it exits.
+        self.new_complaint = self.new_complaint.max(self.complaints.take());
         self.running().count()
+    }
+
+    /// How the pool has failed these ranks in the present step. `progress` must be newer than the last
+    /// [`Self::poll`], so that no complaint is taken for one of an earlier step.
+    pub fn complaint(&mut self, progress: Progress) -> Option<Complaint> {
+        let (since, earlier) = self.step_complaint;
+        let complaint = earlier.filter(|_| since == progress).max(self.new_complaint.take());
+        self.step_complaint = (progress, complaint);
+        complaint
     }
 
     fn running(&self) -> impl Iterator<Item = &Rank> {

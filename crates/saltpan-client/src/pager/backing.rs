@@ -22,6 +22,7 @@ use crate::blank::Blank;
 use crate::link::Link;
 use crate::memory::{Memory, Slot};
 use crate::remote::{Remote, RemoteRange};
+use crate::team::Complaint;
 use crate::trap::Span;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::{Error, Hints, Opened, Result, background, lock, mapping, restart_wait, system_error};
@@ -526,6 +527,15 @@ impl Backing {
     }
 
     /// The array, or the temporary, in words.
+    /// Tells a job's launcher of a load that has failed for good. A restart makes a lost temporary
+    /// anew, but cannot bring back the bytes of an array.
+    pub(super) fn complain(&self, error: &Error) {
+        match error {
+            Error::RangeLost { .. } if self.opened.is_none() => Complaint::Read.make(),
+            _ => Complaint::Read.make_about(error),
+        }
+    }
+
     fn name(&self) -> String {
         let array = |opened: &Opened| format!("array {:?}", opened.array.spec.name);
         self.opened.as_ref().map_or("a temporary".into(), array)

@@ -450,6 +450,7 @@ impl Server {
     fn fail_waiters(&mut self, waiters: Vec<Waiter>, error: &Error) {
         for (nth, waiter) in waiters.into_iter().enumerate() {
             let view = self.view(waiter.view);
+            view.backing.complain(error);
             match waiter.who {
                 Who::Pin(pin, done) => {
                     view.pins.remove(&pin);

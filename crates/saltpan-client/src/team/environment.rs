@@ -11,6 +11,8 @@ use saltpan_proto::team::TeamSpec;
 use super::fence::Fence;
 use crate::{ArrayId, Error, PoolId, Result, Version, trust};
 
+/// Has the secret by which a rank's [complaints](super::complaints) reach its launcher.
+pub(super) const LAUNCHER: &str = "SALTPAN_LAUNCHER";
 const JOIN_WAIT_S: u64 = 14;
 /// From this id on, Slurm's steps are batch scripts and shells, which have all tasks' variables.
 const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
@@ -100,6 +102,11 @@ pub(super) fn fence() -> Option<Fence> {
     let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
     let (pool, record, version) = (PoolId(pool), ArrayId(record), Version(version));
     Some(Fence { pool, record, version, is_restart: is_restart != 0 })
+}
+
+/// The value of [`LAUNCHER`], in a process under `saltpan run`.
+pub(super) fn launcher() -> Option<String> {
+    text(LAUNCHER).filter(|_| !is_inherited())
 }
 
 /// Whether a launcher or Slurm may start this process's job again.

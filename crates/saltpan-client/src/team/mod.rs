@@ -9,6 +9,7 @@
 
 mod channel;
 mod checkpoint;
+mod complaints;
 mod descendants;
 mod environment;
 mod exit;
@@ -36,6 +37,7 @@ use saltpan_proto::team::{Op, TeamCall, TeamReply};
 
 use self::channel::Channel;
 pub use self::checkpoint::{MAX_STATE_BYTES, State};
+pub use self::complaints::{Complaint, Complaints};
 use self::environment::Origin;
 pub(crate) use self::environment::label;
 pub use self::environment::{may_restart, rank_variables, slurm_step};

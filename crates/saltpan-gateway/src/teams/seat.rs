@@ -114,7 +114,11 @@ impl Seat {
                 if let Some(rank) = exited {
                     held.0.fail(Break::RankLeft(rank));
                 }
-                Ok(TeamReply::Report(held.0.report()))
+                // Once its teams are handed over the node takes no connection, so no rank can start.
+                let (mut report, is_stopping) = (held.0.report(), *teams.is_handing_over.lock());
+                report.is_interrupted |= is_stopping;
+                report.is_up &= !is_stopping;
+                Ok(TeamReply::Report(report))
             }
             TeamCall::Dismiss { team, nodes } => {
                 let (request, members) =

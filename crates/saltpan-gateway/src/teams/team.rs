@@ -29,6 +29,8 @@ const JOIN_PAUSE: Duration = Duration::from_millis(5);
 /// A node that is stopping waits for the open step: for the first of these and twice the team's longest
 /// step, but no longer than the second.
 const STEP_WAIT: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+/// It also waits this long for ranks that are about to fetch their table.
+const TABLE_WAIT: Duration = Duration::from_secs(3);
 
 /// How long a neighbour gets to answer, by a node that is stopping or has heard that its lease has ended.
 const PROMPT_ANSWER: Duration = Duration::from_millis(250);
@@ -145,6 +147,10 @@ impl Team {
 
     /// Brings the team to rest. One that is broken is not handed over.
     pub async fn hand_over(&self) -> Option<SavedTeam> {
+        let started = Instant::now();
+        while self.is_fetching_table() && started.elapsed() < TABLE_WAIT {
+            sleep(JOIN_PAUSE).await;
+        }
         let rounds = {
             let rounds = self.rounds.lock();
             self.come_to_rest(&rounds).then(|| rounds.save())?
@@ -162,6 +168,14 @@ impl Team {
         let _ = timeout(PROMPT_ANSWER, join_all(neighbours.into_iter().map(warn))).await;
         let (ranks, notes) = (self.ranks.borrow().clone(), *self.notes.lock());
         Some(SavedTeam { id: self.id.clone(), nonce: self.nonce, ranks, place, rounds, notes })
+    }
+
+    /// Whether the ranks have been told to fetch their table, and some have yet to.
+    fn is_fetching_table(&self) -> bool {
+        let (ranks, calling) = (self.local_ranks(), self.calling.borrow().len());
+        let is_told = self.place.initialized() && ranks > 1 && calling == ranks;
+        let at_table = self.table.lock().as_ref().map_or(0, |it| it.1);
+        is_told && at_table < ranks && !self.broken.initialized()
     }
 
     fn come_to_rest(&self, _locked: &Rounds) -> bool {

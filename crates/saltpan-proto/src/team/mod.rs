@@ -281,7 +281,7 @@ pub struct Verdict {
 pub struct Report {
     /// Changes if the node restarts without handing the team over.
     pub nonce: u64,
-    /// The node has restarted, or lost its lease, since the present step began.
+    /// The node is stopping, or has restarted or lost its lease since the present step began.
     pub is_interrupted: bool,
     /// Whether the node takes new work.
     pub is_up: bool,
