@@ -396,3 +396,16 @@ A model that wrote none of these changes judged them. The verdicts come from rea
 | `tests.history.wide`; thirty sweeps; patches; the one-minute wait | They had been loosened. | Stricter. |
 | Stand-ins' offers; a first drive; views that come back; a large reduction; `apart.c`; `threads.c`; a restored template | Some allowed a bug. | Stricter. |
 | Hidden names; "output named by a listing"; the directory's lengths; the numbers of two interfaces | Their set-up was outdated. | As strict. |
+
+## The record's excuse for appended rows, and BAK2's tests
+
+A model that wrote neither change checked them.
+
+| Test | Verdict | Evidence |
+|---|---|---|
+| The judge's `reached_for_appended_rows`, from `fcc01f67` | The old judge was wrong: it lacked RCD3's deliberate refusal. The first excuse was too wide. | It excused a part for an append that was aborted, or ended later. |
+| That rule since `93340d85` | As strict as the product allows. The append must be to that array, in that batch, not known to have failed, and have begun to end before the refusal. | `test_a_part_is_turned_down_only_for_rows_that_were_staged` has eight refusals that it must object to. The earlier rule lets two of them pass. |
+| `test_a_partly_written_array_comes_back_at_about_its_size`, after `b1582f96` undid the fix | Stricter than before the fix: the same bound, and three cases for one. | With `--runxfail`, all three fail on that bound, and the control passes. |
+| `test_the_edges_of_a_field_come_back_to_the_bit` | It came with the fix, and lost its check of the size, which is BAK2 itself. The values are still compared to the bit. | It passes, as does the new test of DSF1. |
+
+The same model then changed the judge's rule for rewritten datasets and the gardener's model, for [two false alarms](two-alarms-of-the-record.md). Nobody else has checked those.

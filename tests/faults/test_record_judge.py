@@ -177,3 +177,47 @@ def test_a_batch_is_refused_for_two_lengths_only_if_its_parts_saw_two(judge, cha
 def test_a_node_has_a_second_to_miss_its_files(judge, seconds, is_late):
     found = judge({"unnoticed_s": seconds, "t0": 10, "t": 12, "slowed": 1})
     assert found == ["68: deleted files were found late"] * is_late
+
+
+_REWRITES = {
+    "an append": ({}, True),
+    "an append in doubt": ({"result": "OutcomeUnknown"}, True),
+    "a region": ({"way": "region"}, False),
+    "another dataset's append": ({"name": "days"}, False),
+    "a refused append": ({"result": "Refused", "error": "no leader", "t0": 49.5, "t1": 61}, False),
+    "an earlier append": ({"t0": 55, "t1": 56}, False),
+    "a later append": ({"t0": 62, "t1": 63}, False),
+}
+
+
+@pytest.mark.parametrize("lulls", [[_LULL], []], ids=["whole pool", "amid faults"])
+@pytest.mark.parametrize(("changed", "is_due"), _REWRITES.values(), ids=_REWRITES)
+def test_a_region_loses_its_arrays_only_to_a_rewrite(judge, changed, is_due, lulls):
+    error = "a variable of 'casts' was replaced or deleted meanwhile, so nothing was changed"
+    region = call(1, "dataset", 60, name="casts", way="region", result="Refused", error=error)
+    append = call(2, "dataset", 49.5, t1=61, name="casts", way="xarray") | changed
+    assert judge(*lulls, region, append) == ["24: missed what was there"] * (not is_due)
+
+
+_APPENDS = {
+    "it was staged": ({}, {}, True),
+    "it ended later": ({"te": 22, "t1": 23}, {}, False),
+    "it was aborted": ({"result": "Abort"}, {}, False),
+    "another batch's": ({"part_of": 5}, {}, False),
+    "to another array": ({"intents": [["shelf#2", "append"]]}, {}, False),
+    "it only wrote": ({"intents": [["shelf#1", "write"]]}, {}, False),
+    "the range was within the array": ({}, {"past_ends": []}, False),
+    "another name": ({}, {"past_ends": [["shelf#1", "shelf/b", [20, 30, 1], 3]]}, False),
+    "other words": ({}, {"error": "bad value"}, False),
+}
+
+
+@pytest.mark.parametrize(("append", "refused", "is_due"), _APPENDS.values(), ids=_APPENDS)
+def test_a_part_is_turned_down_only_for_rows_that_were_staged(judge, append, refused, is_due):
+    error = (
+        'this batch has appended to array "shelf/a", and a part\'s range cannot reach those rows'
+    )
+    batches = [call(n, "batch", 2, t1=30, version=0, result="Abort") for n in (1, 5)]
+    first = call(2, "txn", 10, part_of=1, te=10.5, intents=[["shelf#1", "append"]]) | append
+    second = part(3, 20, 23) | {"result": "ValueError", "error": error} | refused
+    assert judge(*batches, first, second) == ["24: raised ValueError"] * (not is_due)

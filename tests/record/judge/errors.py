@@ -25,6 +25,8 @@ CUTTING_OFF = (*Nemesis.NETWORK, "narrow-link", "lost-packets", "pause", "stutte
 BROKEN = "broke its locks"
 ENDED = r"transaction (\S+) has ended, or its node has lost its lease"
 BATCH_IS_GONE = "its batch|no open batch"
+# An append to this dataset replaces its arrays, so a write that crosses one is refused.
+REWRITTEN = "(casts/(u|v|time)|a variable of 'casts)' was replaced or deleted meanwhile"
 # A user may have two thirds of the directory, and a split of tiles a little less.
 FULL = 0.55
 # A commit that splits no tiles has the whole two thirds: three quarters of 14 sixteenths.
@@ -50,6 +52,8 @@ class Errors(Trees):
                     "a dataset's own batch was NotFound" if is_hidden else "missed what was there"
                 )
                 self.expect(self.may_be_missing(op), [24, 45], kind, op)
+            if re.search(REWRITTEN, op.get("error", "")) and op["t1"] < self.destroyed:
+                self.expect(self.crosses_a_rewrite(op), [24, 45], "missed what was there", op)
             if result == "InDoubt":
                 spans = self.events["doubted"]
                 is_due = any(e["t0"] <= op["t1"] and op["t0"] <= e["t1"] for e in spans)
@@ -88,12 +92,7 @@ class Errors(Trees):
         if re.search(BATCH_IS_GONE, text):
             return "part_of" in op and self.has_batch_ended(op)
         if re.search("casts/(u|v|time). (has been deleted|was replaced)", text):
-            return any(
-                each["kind"] == "dataset" and each["name"] == "casts" and each["fate"] != "no"
-                and "region" not in each["way"]
-                and each["t0"] <= op["t1"] and op["t0"] <= each["settled"]
-                for each in self.ops.values()
-            )  # fmt: skip
+            return self.crosses_a_rewrite(op)
         if role in ("lodger", "sweeper"):
             looks = self.looks(self.unit(op)["t0"], op["t1"])
             if name := re.search('there is no array "(shelf/.)"', text):
@@ -113,6 +112,15 @@ class Errors(Trees):
             "meddler": re.escape(op.get("target", "")),
         }
         return role in causes and re.search(causes[role], text)
+
+    def crosses_a_rewrite(self, op: dict) -> bool:
+        """Whether an append to "casts" can have been committed during this call."""
+        return any(
+            each["kind"] == "dataset" and each["name"] == "casts" and each["fate"] != "no"
+            and "region" not in each["way"]
+            and each["t0"] <= op["t1"] and op["t0"] <= each["settled"]
+            for each in self.ops.values()
+        )  # fmt: skip
 
     def looks(self, t0, t1):
         """The names under shelf/ before `t0`, and after each step until `t1`. {} if not known."""
@@ -226,6 +234,7 @@ class Errors(Trees):
         role, text = op["role"], op.get("error", "")
         causes = {
             OUTGROWN: True,  # Judged by itself.
+            REWRITTEN: True,  # Likewise.
             BROKEN: self.was_meddled_with(op) or self.unit(op).get("result") == "Abort",
             ENDED: self.was_meddled_with_waiting(op),
             "nothing changed in": op["kind"] == "wait",

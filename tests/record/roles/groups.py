@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from ..log import now
+from .lineages import Lineages
 from .trials import Trials
 
 if TYPE_CHECKING:
@@ -47,9 +48,10 @@ class Groups(Trials):
         """Alone changes a tree. It notes what each step is to make of it, and looks afterwards."""
         self.top = top = f"{GARDEN}/{self.life}"
         self.saved: dict[str, tuple[Tree, dict[str, int]]] = {}
-        self.last_modes: dict[int, int] = {}
-        self.heirs: dict[int, int] = {}  # By id, the restored array that took an array's place.
-        self.restoring: list[tuple[str, int | None, int]] = []  # A name, its id and its saved id.
+        self.lineages = Lineages()
+        self.arrays: dict[str, int] = {}  # The id of each, by name.
+        self.values: dict[int, list[int]] = {}
+        self.restoring: dict[str, int] = {}  # By name, the saved id.
         self.persist("make", lambda pool: pool.create_group(top, exist_ok=True))
         tree = self.persist("survey", self.look)
         while self.running(0.1):
@@ -64,25 +66,21 @@ class Groups(Trials):
             self.log(op=op["op"], became=tree, looked=now())
 
     def look(self, pool: "Pool") -> Tree:
-        """Also notes, by id, the mode of each live group and the last mode of every array."""
+        """Also follows which arrays have been written, and which have replaced each other."""
         with pool.snapshot(self.top) as fixed:
             tree = describe(fixed)
-            self.ids = {name: each.__dask_tokenize__()[2] for name, each in fixed.items()}
-            self.last_modes |= {id: tree[name]["mode"] for name, id in self.ids.items()}
+            arrays = {name: each.__dask_tokenize__()[2] for name, each in fixed.items()}
             self.group_modes = {each.id: each.mode for each in fixed.groups.values()}
-            self.ids |= {name: each.id for name, each in fixed.groups.items()}
-        restored = [each for each in self.restoring if self.ids.get(each[0]) != each[1]]
-        self.heirs |= {was: self.ids[name] for name, was, _ in restored if was is not None}
-        for name, _, saved in restored:
-            if (last := self.last_heir(saved)) not in self.ids.values():
-                self.heirs[last] = self.ids[name]
-        self.restoring = []
+            self.ids = arrays | {name: each.id for name, each in fixed.groups.items()}
+        made = [name for name in self.restoring if arrays.get(name) != self.arrays.get(name)]
+        self.lineages.modes |= {id: tree[name]["mode"] for name, id in arrays.items()}
+        restored = {arrays[name]: self.restoring[name] for name in made}
+        self.lineages.note_step(self.arrays, arrays, restored)
+        values = {id: tree[name]["value"] for name, id in arrays.items()}
+        for id in (id for id in values if self.values.get(id, values[id]) != values[id]):
+            self.lineages.note_change(id)
+        self.arrays, self.values, self.restoring = arrays, values, {}
         return tree
-
-    def last_heir(self, id: int) -> int:
-        while id in self.heirs:
-            id = self.heirs[id]
-        return id
 
     def plan(self, tree: Tree, mark: int) -> Step:
         """Changes `tree` as the documents say that the step will."""
@@ -140,6 +138,7 @@ class Groups(Trials):
             pool.delete_snapshot(old)
         pool.create_snapshot(label, self.top)
         self.saved[label] = tree, self.ids
+        self.lineages.note_saved(label, [*self.arrays.values()])
 
     def restore(self, tree: Tree) -> Step:
         """What exists keeps its permissions, what is newer stays, and no outer group changes.
@@ -152,11 +151,12 @@ class Groups(Trials):
         saved, ids = self.saved[label := self.draw.choice([*self.saved])]
         name = self.draw.choice([each for each in saved if parent(each) in (*tree, GARDEN)])
         for each, node in under(saved, name).items():
-            left = (self.last_modes | self.group_modes).get(self.last_heir(ids[each]), node["mode"])
+            if is_array := "value" in node:
+                left, self.restoring[each] = self.lineages.allowed(label, ids[each]), ids[each]
+            else:
+                left = self.group_modes.get(ids[each], node["mode"])
             mode = tree[each]["mode"] if each in tree else node["mode"] & left
-            if "value" in node:
-                mode &= left
-                self.restoring.append((each, self.ids.get(each), ids[each]))
+            mode &= left if is_array else mode
             tree[each] = copy.deepcopy(node) | {"mode": mode}
         return "restore", lambda pool: restore_snapshot(pool, label, name)
 
