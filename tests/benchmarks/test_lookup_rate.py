@@ -1,4 +1,4 @@
-"""A node makes its share of the promised lookups, unless it is starved of cores."""
+"""A pool makes the promised lookups, and a node its share, unless they are starved of cores."""
 
 import json
 import subprocess
@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from standins import default_environment
+from standins import COMMAND, default_environment
 
 
 @pytest.mark.open_bug("DIR31", raises=AssertionError, shows="rarely")
@@ -23,3 +23,11 @@ def test_a_node_makes_its_share_of_500k_lookups_a_second(public_dir):
         text=True,
     )
     assert json.loads(done.stdout.splitlines()[-1])["violations"] == {}
+
+
+@pytest.mark.open_bug("KN22", shows="rarely")
+def test_a_pool_makes_500k_lookups_a_second_beside_commits(tmp_path: Path) -> None:
+    command = [COMMAND, "bench", "directory", "--nodes=16", "--memory=1GiB", "--seconds=3"]
+    command += ["--commit-pause-ms=0", "--json", f"--dir={tmp_path}"]
+    report = json.loads(subprocess.check_output(command, timeout=600))
+    assert report["figures"]["lookups_per_s"] >= 500_000
