@@ -1,11 +1,13 @@
 """Names, attributes, permissions and snapshots."""
 
+import contextlib
 import os
 import pickle
 import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -58,6 +60,28 @@ def test_attributes_are_saved_with_their_types(stand_ins, pool):
     }
     array.attrs = {"only": None}
     assert array.attrs == {"only": None}
+
+
+def test_create_gives_no_array_that_has_replaced_its_own(stand_ins, pool):
+    """XR48. The other process's rename often lands just behind the creation."""
+
+    def replace():
+        while not done.is_set():
+            with contextlib.suppress(saltpan.AlreadyExists):
+                other.create("theirs", 1, attrs={"by": "other"})
+            with contextlib.suppress(saltpan.NotFound):
+                other.rename({"theirs": "a"}, replacing=["a"])
+
+    other, done, makers = stand_ins.connect(1), threading.Event(), set()
+    with ThreadPoolExecutor(1) as thread, contextlib.ExitStack() as stack:
+        stack.callback((replacing := thread.submit(replace)).result)
+        stack.callback(done.set)
+        for _ in range(150):
+            assert not replacing.done()
+            with contextlib.suppress(saltpan.NotFound):
+                makers.add(pool.create("a", 1, attrs={"by": "us"}).attrs["by"])
+            pool.delete("a")
+    assert makers <= {"us"}
 
 
 def test_setdefault_and_pop_go_by_the_newest_attributes(pool):

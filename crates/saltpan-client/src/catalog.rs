@@ -13,10 +13,19 @@ impl Pool {
     /// Makes an array of its fill value, and the groups above it that are missing. Without a Unix
     /// mode such as `0o640`, it gets the one that its group and the umask give it.
     ///
+    /// It is `NotFound` if the array loses its name before this returns.
     /// In a job, an array that exists as asked is opened.
     pub fn create(&self, spec: ArraySpec, mode: impl Into<Option<u16>>) -> Result<ArrayInfo> {
         let edit = Edit::CreateArray { spec: spec.clone(), mode: mode.into() };
-        match self.make(edit, || self.open(&spec.name)) {
+        let open = |reply| match (reply, self.open(&spec.name)?) {
+            (Reply::Array(made), found) if made.id != found.id => Err(Error::NotFound(format!(
+                "array {:?} was made, and at once replaced by another; open that one, or choose \
+                 another name",
+                spec.name
+            ))),
+            (_, found) => Ok(found),
+        };
+        match self.make(edit, open) {
             Err(taken @ Error::AlreadyExists(_)) if guard::is_job() => self
                 .open(&spec.name)
                 .ok()
@@ -36,15 +45,15 @@ impl Pool {
     ) -> Result<GroupInfo> {
         let exist_ok = exist_ok || guard::is_job();
         let edit = Edit::CreateGroup { name: name.into(), attrs, layout, mode, exist_ok };
-        self.make(edit, || self.open_group(name))
+        self.make(edit, |_| self.open_group(name))
     }
 
     /// `Unavailable` would say that nothing had been made.
-    fn make<T>(&self, edit: Edit, open: impl FnOnce() -> Result<T>) -> Result<T> {
+    fn make<T>(&self, edit: Edit, open: impl FnOnce(Reply) -> Result<T>) -> Result<T> {
         let change = CatalogChange::from(edit);
         change.check_size()?;
-        let id = self.change_with_id(change)?;
-        open().map_err(|error| match error {
+        let (id, reply) = self.change_with_reply(change)?;
+        open(reply).map_err(|error| match error {
             Error::Unavailable(_) => Error::OutcomeUnknown(id),
             error => error,
         })

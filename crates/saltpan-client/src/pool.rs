@@ -128,10 +128,18 @@ impl Pool {
 
     /// [`Self::change`], for a caller with a further step that may fail after the change is made.
     pub fn change_with_id(&self, change: CatalogChange) -> Result<TxnId> {
+        self.change_with_reply(change).map(|(id, _)| id)
+    }
+
+    pub(crate) fn change_with_reply(&self, change: CatalogChange) -> Result<(TxnId, Reply)> {
         guard::change(self, change.spelled_out(), |change, fence| self.send_change(change, fence))
     }
 
-    fn send_change(&self, mut change: CatalogChange, expected: Vec<Expected>) -> Result<TxnId> {
+    fn send_change(
+        &self,
+        mut change: CatalogChange,
+        expected: Vec<Expected>,
+    ) -> Result<(TxnId, Reply)> {
         if let CatalogChange::Revise { revision, .. } = &mut change {
             apply_umask(revision);
         }
@@ -141,7 +149,7 @@ impl Pool {
         })?;
         let (_, answer) = session.link.ask(Call::Catalog { ticket, change, expected });
         let verdict = session.link.verdict(&answer, wait_limit);
-        verdict.ok_or(Error::OutcomeUnknown(ticket))?.map(|_| ticket)
+        verdict.ok_or(Error::OutcomeUnknown(ticket))?.map(|reply| (ticket, reply))
     }
 
     /// The final word on a transaction. One that is still undecided is refused by asking, so only

@@ -269,7 +269,7 @@ impl Engine {
 
     /// Changes the catalog.
     pub async fn catalog(&self, user: &User, change: CatalogChange) -> Result<()> {
-        self.redeem(self.ticket(user).await?, change, Vec::new()).await
+        self.redeem(self.ticket(user).await?, change, Vec::new()).await.map(drop)
     }
 
     /// The first half of [`Self::catalog`], for a caller who may not hear the answer.
@@ -278,12 +278,13 @@ impl Engine {
     }
 
     /// The second half of [`Self::catalog`]. It is refused unless all is as `expected` when it is applied.
+    /// Gives the id of the first array that it has made, if it makes any.
     pub async fn redeem(
         &self,
         ticket: Ticket,
         change: CatalogChange,
         expected: Vec<Expected>,
-    ) -> Result<()> {
+    ) -> Result<ArrayId> {
         let Ticket { job, user } = ticket;
         change.check_size()?;
         let fresh_id = ArrayId(self.0.host.random());
@@ -314,7 +315,7 @@ impl Engine {
         match answer {
             Ok(Ok(_)) => {
                 job.mark_committed();
-                Ok(())
+                Ok(fresh_id)
             }
             Ok(Err(Error::Refused(why))) => Err(Error::Unavailable(why)),
             Ok(Err(error)) => Err(error),

@@ -361,6 +361,18 @@ impl From<Edit> for CatalogChange {
 }
 
 impl CatalogChange {
+    /// The name of the array that it makes, if that is its only edit.
+    pub fn created_array(&self) -> Option<&str> {
+        match self {
+            Self::Create { spec, .. } => Some(&spec.name),
+            Self::Revise { revision, .. } => match &revision.edits[..] {
+                [Edit::CreateArray { spec, .. }] => Some(&spec.name),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     /// The `Revise` that it is short for, or else itself.
     pub fn spelled_out(self) -> Self {
         let delete = |name| Edit::Delete { name, recursive: false };

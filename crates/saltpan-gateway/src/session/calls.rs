@@ -164,9 +164,10 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         }
         Call::Catalog { ticket, change, expected } => {
             let (ticket, deleted) = (session.tickets.take(ticket)?, session.passing.note(&change));
+            let created = change.created_array().map(str::to_owned);
             let done = engine.redeem(ticket, change, expected).await;
             deleted.iter().for_each(|name| session.passing.forget(name));
-            done.map(|()| Reply::Done)
+            done.map(|id| created.map_or(Reply::Done, |name| Reply::created(id, &name)))
         }
         Call::Array { name } => engine.array(&name).await.map(Reply::Array),
         Call::Group { name } => engine.group(&name).await.map(Reply::Group),
