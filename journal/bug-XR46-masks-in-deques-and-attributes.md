@@ -1,6 +1,6 @@
 # XR46: a deque, an attribute or a fill value stored what was under a mask
 
-**Found by** an independent tester (a model), as a lead.
+**Found by** an independent tester (a model), as a lead. Another showed it, as USE2.
 
 **How it showed.** A deque of masked rows was assigned with its hidden values. `attrs["max"] = np.ma.masked` stored 0.
 

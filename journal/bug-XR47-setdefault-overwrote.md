@@ -1,6 +1,6 @@
 # XR47: `attrs.setdefault` overwrote another handle's value
 
-**Found by** an independent tester (a model), as a lead.
+**Found by** an independent tester (a model), as a lead. Another showed it, as USE2.
 
 **How it showed.** A value that was set after `.attrs` had been read was replaced by the default. `pop` gave an old value, and deleted the new one.
 

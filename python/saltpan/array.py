@@ -8,7 +8,7 @@ import os
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from numbers import Number
-from typing import Any, Literal
+from typing import Any, Literal, NoReturn
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
@@ -276,6 +276,17 @@ class Array(Node[_native.ArrayInfo]):
         return self is other
 
     __hash__ = object.__hash__
+
+    def _refuse_in_place(self, _other: object) -> NoReturn:
+        """Python would let the other operand compute a copy, and give that the handle's name."""
+        raise TypeError(
+            "an Array is a handle, so this change would be lost; index it, as in "
+            "`array[...] -= x`, or change a view: `with array.update() as values`"
+        )
+
+    __iadd__ = __isub__ = __imul__ = __imatmul__ = __itruediv__ = _refuse_in_place
+    __ifloordiv__ = __imod__ = __ipow__ = __ilshift__ = __irshift__ = _refuse_in_place
+    __iand__ = __ior__ = __ixor__ = _refuse_in_place
 
     def __len__(self) -> int:
         if self.ndim == 0:

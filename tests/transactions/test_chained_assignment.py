@@ -72,3 +72,11 @@ def test_a_stored_text_can_be_split(pool, way):
     else:
         country = names[:1].tobytes().partition(b"-")[0]
     assert country == b"NO"
+
+
+@pytest.mark.parametrize("sign", [*"+-*@/%&|^", "//", "**", "<<", ">>"])
+@pytest.mark.parametrize("other", [np.ones((2, 2), "i8"), np.int64(1)], ids=["array", "scalar"])
+def test_a_handle_is_not_replaced_by_a_changed_copy(pool, sign, other):
+    """USE1."""
+    with pytest.raises(TypeError, match="would be lost"):
+        exec(f"a {sign}= x", {"a": pool.create("a", (2, 2), "i8"), "x": other})

@@ -150,3 +150,15 @@ def test_a_short_day_follows_other_days_by_its_name(pool, tmp_path):
     import_files(pool, files[2:], "grown", along="time", append=True, **BY_NAME)
     for name in ("run/v", "grown/v"):
         assert pool.open(name)[:].tolist() == [*range(0, 48, 6), 54, 60]
+
+
+@pytest.mark.parametrize("whole", [r"(\d+-\d+)", r"((\d+)-(\d+))", r"(?:(\d+-\d+)|(none))"])
+def test_files_are_not_ordered_by_one_of_several_groups(pool, tmp_path, whole):
+    """USE3."""
+    files = [tmp_path / f"ice_{month}.nc" for month in ("2001-01", "2000-12")]
+    for value, path in zip((2, 1), files, strict=True):
+        xr.Dataset({"v": ("time", [value])}).to_netcdf(path)
+    with pytest.raises(ValueError, match="several groups"):
+        import_files(pool, files, "run", along="time", from_name={"time": r"ice_(\d+)-(\d+)"})
+    import_files(pool, files, "run", along="time", from_name={"time": f"ice_{whole}"})
+    assert pool.open("run/v")[:].tolist() == [1, 2]

@@ -77,9 +77,15 @@ def add_label(dataset: Dataset, dim: str, source: str, pattern: str | None) -> N
 def label_in_name(source: str, dim: str, pattern: str) -> int | str:
     """What the pattern's group matches in a file's path. Digits are a number."""
     try:
-        found = {it[it.lastindex or 0] for it in re.finditer(pattern, source)} - {""}
+        matches = [*re.finditer(pattern, source)]
     except re.error as error:
         raise ValueError(f"`--from-name {dim}=` takes a regular expression: {error}") from None
+    if any(map(_has_groups_apart, matches)):
+        raise ValueError(
+            f"the pattern {pattern!r} has several groups; give `--from-name {dim}=` one group "
+            "round all of the text that counts, and write any others as (?:...)"
+        )
+    found = {it[it.lastindex or 0] for it in matches} - {""}
     if len(found) != 1:
         raise ValueError(
             f"the pattern {pattern!r} finds {sorted(found) or 'nothing'} in {source}; give "
@@ -87,6 +93,13 @@ def label_in_name(source: str, dim: str, pattern: str) -> int | str:
         )
     text = found.pop()
     return int(text) if re.fullmatch(r"[0-9]{1,18}", text) else text
+
+
+def _has_groups_apart(match: re.Match[str]) -> bool:
+    """Whether a group has matched text outside the one that gives the label."""
+    start, end = match.span(match.lastindex or 0)
+    spans = map(match.span, range(1, match.re.groups + 1))
+    return any(a < b and (a < start or b > end) for a, b in spans)
 
 
 def _attrs_by_path(dataset: Dataset) -> dict[str, dict[str, Any]]:
