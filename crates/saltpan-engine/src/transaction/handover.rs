@@ -209,6 +209,7 @@ async fn land(txn: &Transaction) {
         }
         for extent in extents {
             extent.landed().await;
+            extent.spill_for_restart().await;
         }
     }
 }

@@ -41,6 +41,19 @@ impl OpenExtent {
         node.host.spawn(spill_when_there_is_room(Arc::downgrade(self)));
     }
 
+    /// Puts a stranded extent on the flash that is kept for repair and drains, since the node is stopping.
+    /// The next process charges it to its user.
+    pub async fn spill_for_restart(&self) {
+        let stored = match &*self.stage.lock() {
+            Stage::Stranded { stored, .. } => stored.clone(),
+            _ => return,
+        };
+        let (nowhere, id) = (Placed::nowhere(self.id, &stored), self.txn.node.read_only_id());
+        if let Ok(placed) = self.spill_for(Payer::Repair, nowhere, stored.bytes, id).await {
+            *self.stage.lock() = Stage::Placed(placed.clone(), Location::new(placed.extent));
+        }
+    }
+
     /// If it stops its user's writers and only forks still have it, their programs are told to take it
     /// back. They may be stopped, so those of a temporary lose it if that has freed nothing since the
     /// last call, at which the excess was `last_excess_bytes`.
