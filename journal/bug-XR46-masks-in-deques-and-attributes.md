@@ -12,9 +12,4 @@
 
 **Cost.** That refusal.
 
-## Leads beside it that are no bug
-
-| Lead | Evidence |
-|---|---|
-| A list of netCDF4 variables loses their masks | It raises `TypeError`, in NumPy's own conversion. |
-| After a mount is killed, `np.fromfile` with no `count` gives zeros | The mount fails the read, `np.load` raises, and with a `count` the result is empty. Without one, NumPy 2.4.6 returns its uninitialised buffer. It does the same for an ordinary file whose read fails, as an unaligned one does under `O_DIRECT`. The mount's manual says so. |
+A list of netCDF4 variables loses no mask: it raises `TypeError`, in NumPy's own conversion.

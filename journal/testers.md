@@ -44,8 +44,6 @@ Nor has any tried those of RBK3, RBK8, RBK9, APP11, KN21, CON60, COR20, FIL8, XR
 
 Each was seen once, or comes from reading.
 
-- A deque of masked arrays, or a masked attribute, stores its hidden values. `attrs.setdefault` overwrites another handle's value.
-- `create` opens its array by name afterwards, so a rename could give it another. After a mount is killed, `np.fromfile` with no `count` gives zeros.
 - `Drives::check` goes by mtime, and may advise a stale replica once the newer first drive has been emptied. `lacks_holders` does not see a failed drive on a holder that stays up.
 - If Slurm's prolog cannot cancel a drain, the hook may take Slurm's resulting drain for an operator's. No alert covers `flash_drives_failed`.
 - `status` said `healthy` while root got `NoSpace`. `git describe --dirty` makes a work tree an input of a job.

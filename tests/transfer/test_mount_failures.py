@@ -74,6 +74,19 @@ def test_no_reader_gets_zeros_for_lost_bytes_or_beside_them(bay, tmp_path):
     assert (output("ncdump", path) is None) == is_lost
 
 
+@pytest.mark.open_bug("USE4")
+def test_fromfile_with_no_count_gives_nothing_for_lost_bytes(bay):
+    path, is_lost = bay
+    code = """if True:
+        import os, sys, numpy
+        header = os.path.getsize(sys.argv[1]) - int(sys.argv[2])
+        print(numpy.fromfile(sys.argv[1], "f4", offset=header).min())
+    """
+    command = [sys.executable, "-c", code, path.with_suffix("") / "sst.npy", str(VALUES.nbytes)]
+    done = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (is_lost and done.returncode) or float(done.stdout) == pytest.approx(280, abs=0.01)
+
+
 READER = """if True:
     import sys, netCDF4, numpy as np
     sst, values = netCDF4.Dataset(sys.argv[1])["sst"], np.load(sys.argv[2])
