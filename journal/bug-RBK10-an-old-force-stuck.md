@@ -10,4 +10,4 @@
 
 **Test.** `operations/test_programs_at_risk.py::an_earlier_force_does_not_count_for_a_later_drain`.
 
-**Cost.** After a forced drain, a plain one waits for the programs that are still there. If the node is silent and the lead has changed too, it does not.
+**Cost.** After a forced drain, a plain one waits for the programs that are still there. Under a new leader it does so since the fix of [DRN1](bug-DRN1-second-drain-under-a-new-leader.md).

@@ -307,12 +307,13 @@ impl Leases {
             }
             (Some(lease), _) => lease.report.as_ref().is_none_or(|it| it.programs.are_awaited),
             (None, Some(last)) => last.was_drained && now < last.programs_return_by,
-            (None, None) => {
-                // These may be the programs that a forced drain has given up.
-                mode == DrainMode::Wait
-                    && !self.exits.contains_key(&node)
-                    && record.lapse.is_some_and(|it| it.keeps_versions)
-            }
+            (None, None) => record.lapse.is_some_and(|lapse| {
+                // A drain that ended after the lease did has changed the record since.
+                let was_drained = Some(record.changed) <= record.drain.max(Some(lapse.at));
+                // That drain has given the programs up, if it was forced or the process had ended.
+                let is_given_up = mode != DrainMode::Wait || self.exits.contains_key(&node);
+                lapse.keeps_versions && (was_drained || !is_given_up)
+            }),
         };
         may_be_needed.then_some(DrainWait::AbsentPrograms)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use saltpan_proto::directory::*;
+use saltpan_proto::safety::DrainWait;
 use saltpan_proto::*;
 
 use crate::leader::Leader;
@@ -253,6 +254,13 @@ fn so_does_that_of_a_node_whose_lease_an_earlier_leader_ended() {
     check_retirement_waits_under_a_new_leader(5000);
 }
 
+/// What the drain of node 4 waits for, as `status` has it.
+fn drain_wait(leader: &mut Leader) -> Option<DrainWait> {
+    let mut status = leader.pool.status();
+    leader.scheduler.annotate(&leader.pool.directory, &mut status);
+    status.safety.drains.get(&NodeId(4)).copied()
+}
+
 #[test]
 fn a_new_leader_retires_a_node_at_once_if_it_finds_that_its_process_has_ended() {
     let mut leader = Leader::new(Pool::new(5));
@@ -266,6 +274,37 @@ fn a_new_leader_retires_a_node_at_once_if_it_finds_that_its_process_has_ended() 
     leader.scheduler.handle_unreachable(leader.now, NodeId(4));
     leader.run_ms(500);
     assert_eq!(leader.pool.state(4), NodeState::Drained);
+    assert_eq!(drain_wait(&mut leader), None);
+}
+
+#[test]
+fn a_new_leader_waits_for_the_readers_of_a_drained_node() {
+    use DrainMode::{Force, Wait};
+    // A node that was drained twice keeps the mode on record.
+    let earlier: [&[DrainMode]; 3] = [&[Wait], &[Wait, Wait], &[Force, Force]];
+    for (modes, has_exited) in earlier.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut leader, node) = (Leader::new(Pool::new(5)), NodeId(4));
+        for &mode in modes {
+            leader.pool.must(Command::Drain { node, mode, user: user(0) });
+            leader.run_ms(500);
+        }
+        assert_eq!(leader.pool.state(4), NodeState::Drained);
+        leader.programs.are_reading = true;
+        leader.run_ms(500);
+        leader.silent.insert(4);
+        leader.run_ms(5000);
+        let mut leader = Leader::new(leader.pool);
+        leader.silent.insert(4);
+        leader.pool.drain(4).expect("it is drained already");
+        if has_exited {
+            leader.scheduler.handle_unreachable(leader.now, node);
+        }
+        leader.run_ms(if has_exited { 70_000 } else { 290_000 });
+        let wait = drain_wait(&mut leader);
+        assert_eq!(wait, Some(DrainWait::AbsentPrograms), "{modes:?}, {has_exited}");
+        leader.run_ms(15_000);
+        assert_eq!(drain_wait(&mut leader), None, "{modes:?}, {has_exited}");
+    }
 }
 
 #[test]
