@@ -11,7 +11,6 @@ from standins import COMMAND, MIB, wait_until
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("DRN1", shows="often")
 def test_a_second_drain_waits_for_a_reader_across_a_change_of_leader(
     start_pool, usual_restart_wait
 ):
@@ -33,7 +32,6 @@ def test_a_second_drain_waits_for_a_reader_across_a_change_of_leader(
         assert "can be switched off" not in said
 
 
-@pytest.mark.open_bug("DRN2")
 def test_status_names_another_protocol_as_a_cause(start_pool, public_dir):
     stand_ins = start_pool(3)
     other = public_dir / "saltpan"

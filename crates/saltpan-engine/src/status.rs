@@ -11,7 +11,7 @@ use saltpan_proto::codec;
 use saltpan_proto::directory::{Answer, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_FRAME_BYTES;
-use saltpan_proto::status::{NO_DRIVE, NodeReport, NodeStatus, PoolStatus};
+use saltpan_proto::status::{NO_DRIVE, NodeReport, NodeStatus, PoolStatus, refusal_counter};
 use tokio::time::{Instant, timeout};
 
 use crate::calls::unexpected;
@@ -21,6 +21,7 @@ use crate::shards::peer;
 /// Status is asked for when things are broken, so it never waits long.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 pub(crate) const REPORT_WITHIN: Duration = Duration::from_secs(1);
+const REFUSAL_WITHIN: Duration = Duration::from_millis(100);
 /// All reports together must fit one answer to a program, beside the directory's status.
 const REPORTS_BYTES: usize = MAX_FRAME_BYTES / 4 * 3;
 const MAX_AGES: usize = 256;
@@ -50,9 +51,22 @@ pub(crate) async fn gather(node: &Node) -> PoolStatus {
         let (state, is_directory_only) = (member.state, member.is_directory_only());
         NodeStatus { id, state, address, domain, is_directory_only, report }
     });
-    PoolStatus {
-        directory: directory.map_err(|error| error.to_string()),
-        nodes: join_all(nodes).await,
+    let mut nodes = join_all(nodes).await;
+    note_refusals(node, &mut nodes).await;
+    PoolStatus { directory: directory.map_err(|error| error.to_string()), nodes }
+}
+
+/// Adds to this node's report which of those without one are running with another key or protocol.
+async fn note_refusals(node: &Node, nodes: &mut [NodeStatus]) {
+    let silent = nodes.iter().filter(|it| it.report.is_none() && it.state != NodeState::Drained);
+    let probes = silent.map(|it| async move {
+        let is_refused = timeout(REFUSAL_WITHIN, node.network.is_refused_by(&it.address)).await;
+        (is_refused == Ok(true)).then(|| (refusal_counter(it.id), 1))
+    });
+    let refusals = join_all(probes).await;
+    let own = nodes.iter_mut().find(|it| it.id == node.config.node);
+    if let Some(report) = own.and_then(|it| it.report.as_mut()) {
+        report.counters.extend(refusals.into_iter().flatten());
     }
 }
 

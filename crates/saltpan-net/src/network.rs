@@ -158,6 +158,11 @@ impl Network for TcpNetwork {
         handshake::probe(to, &self.shared.current_key()).await.is_ok()
     }
 
+    async fn is_refused_by(&self, to: &str) -> bool {
+        let probed = handshake::probe(to, &self.shared.current_key()).await;
+        probed.is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
+    }
+
     fn packets_to(&self, to: &str) -> Packets {
         self.peers.lock().get(to).map(Peer::packets).unwrap_or_default()
     }

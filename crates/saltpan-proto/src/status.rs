@@ -20,6 +20,11 @@ pub fn other_history_counter(member: NodeId) -> String {
     format!("other_history_on_node_{member}")
 }
 
+/// The counter by which the node that was asked for the status says that this member failed its handshake.
+pub fn refusal_counter(member: NodeId) -> String {
+    format!("refused_by_node_{member}")
+}
+
 /// The whole pool, as one node can see it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PoolStatus {

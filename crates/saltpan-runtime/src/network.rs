@@ -174,6 +174,12 @@ pub trait Network: Send + Sync + 'static {
     /// older ones. It may take any time.
     async fn can_dial(&self, to: &str) -> bool;
 
+    /// Whether something takes a new connection at an address, and fails the handshake. A node with
+    /// another key or another protocol does that. It may take any time.
+    async fn is_refused_by(&self, _to: &str) -> bool {
+        false
+    }
+
     /// What the connections that this node now has open to an address have sent.
     fn packets_to(&self, _to: &str) -> Packets {
         Packets::default()

@@ -207,13 +207,22 @@ impl Report {
             !node.state.serves()
                 && self.nodes.iter().any(|it| it.state.serves() && it.counter(&counter) > 0)
         };
-        let is_shut_out = |node: &Node| is_blocked(node) || has_other_history(node);
+        let refuses = |node: &Node| {
+            let counter = saltpan_proto::status::refusal_counter(node.id);
+            !node.answering && self.nodes.iter().any(|it| it.counter(&counter) > 0)
+        };
+        let is_shut_out =
+            |node: &Node| is_blocked(node) || has_other_history(node) || refuses(node);
         let mut complain = |affected: &dyn Fn(&Node) -> bool, what: &str| {
             let ids = Vec::from_iter(self.nodes.iter().filter(|it| affected(it)).map(|it| it.id));
             if !ids.is_empty() {
                 self.problems.push(format!("{} {what}", list("node", &ids)));
             }
         };
+        complain(
+            &refuses,
+            "taking connections, but with another key or protocol version: do not rebuild or resume the directory; restart all nodes with one build and one key file, or see what else has the port",
+        );
         complain(
             &is_blocked,
             "running, but down because the others cannot connect to them: open the port in the firewall, and check `address` and `listen`",
@@ -235,7 +244,7 @@ impl Report {
             "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
         );
         complain(
-            &|node| node.state.serves() && !node.answering,
+            &|node| node.state.serves() && !node.answering && !refuses(node),
             "not answering: frozen, cut off or overloaded",
         );
         complain(
