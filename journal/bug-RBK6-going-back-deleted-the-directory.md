@@ -7,7 +7,7 @@
 **Cause.** It deleted before it checked. Run twice, or on a node that was never upgraded, it did the same.
 
 **Fix.** The line first tests for `directory-0.2/identity`, which the upgrade writes once the copy is whole and checked.
-From reading, one case is left: an upgrade is killed between that file and the node's mark, and its repeat is killed while it clears the copy, before it reaches that file.
+An upgrade that is repeated removes that file before it clears the copy, in case it is cut off again.
 
 **Test.** `operations/test_upgrade.py::the_documented_way_back_may_be_taken_from_any_point_and_twice` runs the line from the page.
 

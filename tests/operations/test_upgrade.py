@@ -379,7 +379,21 @@ def test_a_large_pools_stripes_are_widened_through_a_kill(victims):
         assert {len(pool.open(name).locate()) for name in STRIPED} == {12}
 
 
-@pytest.mark.parametrize("upgrade", ["done", "cut off", "not begun"])
+def _stop_an_upgrade_as_it_clears_a_whole_copy(old) -> None:
+    """The first try was cut off between the mark of node 0's copy and the node's own."""
+    node = old.dir / "node-0"
+    shutil.copytree(node / "directory", copy := node / "directory-0.2")
+    shutil.copy(node / "identity", copy)
+    (stuck := copy / "held").touch()  # Files go in the order of their names.
+    if subprocess.run(["chattr", "+i", stuck]).returncode:
+        pytest.skip("needs immutable files")
+    try:
+        assert "has stopped" in old.command("upgrade", check=False).stderr
+    finally:
+        subprocess.run(["chattr", "-i", stuck], check=True)
+
+
+@pytest.mark.parametrize("upgrade", ["done", "cut off", "cut off twice", "not begun"])
 def test_the_documented_way_back_may_be_taken_from_any_point_and_twice(upgrade):
     """RBK6."""
     page = (Path(__file__).parents[2] / "docs/upgrading.md").read_text()
@@ -394,6 +408,8 @@ def test_the_documented_way_back_may_be_taken_from_any_point_and_twice(upgrade):
         before = files()
         if upgrade == "done":
             old.command("upgrade")
+        if upgrade == "cut off twice":
+            _stop_an_upgrade_as_it_clears_a_whole_copy(old)
         for node in old.dir.glob("node-*"):
             if upgrade == "cut off":
                 (node / "directory-0.2").mkdir()

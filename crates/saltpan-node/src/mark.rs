@@ -66,6 +66,14 @@ pub fn write(dir: &Path, pool: PoolId, node: NodeId, stage: Stage) -> io::Result
     File::open(dir)?.sync_all()
 }
 
+/// Takes a directory's mark away for good, if it has one.
+pub fn remove(dir: &Path) -> io::Result<()> {
+    match fs::remove_file(dir.join(FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.and_then(|()| File::open(dir)?.sync_all()),
+    }
+}
+
 /// Turns down a stage in which no node of this release may run.
 pub fn check_is_done(stage: Stage) -> Result<()> {
     match stage {

@@ -74,7 +74,11 @@ impl Upgrade {
     /// It may be cut off anywhere, and planned and carried out again.
     pub fn carry_out(mut self) -> Result<()> {
         self.replicas.iter_mut().try_for_each(|replica| {
-            self.runtime.block_on(replica.convert(&self.plan)).with_context(|| {
+            let convert = async {
+                replica.mark.disown_earlier_copy()?;
+                replica.convert(&self.plan).await
+            };
+            self.runtime.block_on(convert).with_context(|| {
                 let dir = replica.mark.dir.path().display();
                 format!("the upgrade of {dir} has stopped; run it again once this is put right")
             })
@@ -120,6 +124,16 @@ fn read_copy(path: &Path) -> Result<Checkpoint> {
 
 fn has_files(path: &Path) -> bool {
     fs::read_dir(path).is_ok_and(|mut files| files.next().is_some())
+}
+
+impl Marked {
+    /// A copy that is about to be made anew must not pass for whole meanwhile.
+    fn disown_earlier_copy(&self) -> Result<()> {
+        if self.stage == Stage::Old {
+            mark::remove(&self.dir.path().join(KEPT))?;
+        }
+        Ok(())
+    }
 }
 
 impl Mark for Marked {
