@@ -30,3 +30,28 @@ def test_a_deleted_group_follows_its_arrays(stand_ins, pool, public_dir, source,
     if owner != ALICE:
         with acting(stand_ins, ALICE) as alice, pytest.raises(saltpan.PermissionDenied):
             alice.delete("run/deep/u")
+
+
+@pytest.mark.usefixtures("be")
+@pytest.mark.parametrize("name", ["/", "run", "run/deep/u"])
+@pytest.mark.parametrize("case", ["live", "deleted", "control"])
+def test_a_backup_of_a_snapshot_has_the_groups_present_owners(
+    stand_ins, pool, public_dir, name, case
+):
+    """OPR1."""
+    with acting(stand_ins, ALICE) as alice:
+        alice.create_group("run/notes")
+        alice.create("run/deep/u", 3)[:] = 7
+    pool.create_snapshot("monthly")
+    if case != "control":
+        stand_ins.command("chown", "-R", BOB, "run")
+    if case == "deleted":
+        pool.delete("run", recursive=True)
+    stand_ins.command("backup", name, public_dir / "backup", "--snapshot", "monthly")
+    pool.delete_snapshot("monthly")
+    if case != "deleted":
+        pool.delete("run", recursive=True)
+    stand_ins.command("restore", "--backup", public_dir / "backup")
+    groups = ["run", "run/deep"] + ["run/notes"] * (name != "run/deep/u")
+    owners = {pool.open("run/deep/u").owner, *(pool.open_group(it).owner for it in groups)}
+    assert owners == {ALICE if case == "control" else BOB}

@@ -19,6 +19,7 @@ from saltpan.housekeeping import (
     _written,
 )
 from saltpan.housekeeping._earlier_backup import EarlierBackup, last_change
+from saltpan.housekeeping._from_snapshot import FromSnapshot
 from saltpan.housekeeping._records import (
     Live,
     Saved,
@@ -77,8 +78,6 @@ def back_up(
     ):
         arrays = [each for each in fixed.under(name) if not each.scratch]
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
-        if snapshot is not None:
-            saved = _copy_rights.as_closed_as_now(pool, saved, fixed.version)
         groups = {
             at: SavedGroup.in_snapshot(it, fixed)
             for at, it in fixed.groups.items()
@@ -92,6 +91,12 @@ def back_up(
             at: SavedGroup.in_snapshot(known[at], fixed).bare()
             for at in sorted(above & known.keys())
         }
+        if snapshot is not None:
+            source = FromSnapshot(pool, fixed)
+            saved = _copy_rights.as_closed_as_now(source, saved)
+            # An empty group follows the one above it, so they are taken together.
+            every = _copy_rights.as_closed_as_now(source, ancestors | groups)
+            groups, ancestors = ({at: every[at] for at in it} for it in (groups, ancestors))
         scratch = {it.name for it in fixed.under(name) if it.scratch} | {
             *filter(closed.get, closed)
         }

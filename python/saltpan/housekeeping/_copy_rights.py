@@ -9,7 +9,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from functools import cache
-from typing import Any
+from typing import Any, TypeVar
 
 from saltpan import _access
 from saltpan._access import STICKY
@@ -17,15 +17,14 @@ from saltpan.housekeeping._records import (
     Access,
     Live,
     Saved,
-    SavedArray,
     SavedGroup,
     Source,
-    accesses_to,
     ancestors_of,
     parent_of,
 )
 from saltpan.pool import Pool
 
+_Node = TypeVar("_Node", bound=Saved)
 _SEARCH = 0o111
 _OWNERS_BITS = STICKY | 0o700
 
@@ -45,19 +44,27 @@ def accesses(
             mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
         return Access(os.geteuid(), os.getegid() if group is None else group, mode)
 
-    found, all_guards = {}, dict(zip(wanted, source.accesses([*wanted.values()]), strict=True))
-    unknown = (it for name, it in wanted.items() if not all_guards[name])
-    heirs = _heirs(source, {it.name: it for it in unknown if isinstance(it, SavedGroup)})
+    found, all_guards = {}, _guards(source, wanted)
     for name, saved in wanted.items():
         guards = all_guards[name]
-        if saved.name in heirs:
-            guards = [Access.of(saved)._replace(owner=heirs[saved.name])]
         replaced = Access.of(live.arrays[name]) if name in live.arrays else None
         most = _most(
             saved, replaced, guards, is_in_pool=source.is_in_pool, is_trusted=source.is_trusted
         )
         found[name] = most if is_operator else own(most, isinstance(saved, SavedGroup))
     return found
+
+
+def _guards(source: Source, nodes: Mapping[str, Saved]) -> dict[str, list[Access]]:
+    """All that a user must pass to read each node now. The first names its present owner."""
+    guards = dict(zip(nodes, source.accesses([*nodes.values()]), strict=True))
+    unknown = (it for name, it in nodes.items() if not guards[name])
+    heirs = _heirs(source, {it.name: it for it in unknown if isinstance(it, SavedGroup)})
+    return guards | {
+        name: [Access.of(saved)._replace(owner=heirs[saved.name])]
+        for name, saved in nodes.items()
+        if saved.name in heirs
+    }
 
 
 def _heirs(source: Source, deleted: Mapping[str, SavedGroup]) -> dict[str, int]:
@@ -86,14 +93,12 @@ def _heirs(source: Source, deleted: Mapping[str, SavedGroup]) -> dict[str, int]:
     return heirs
 
 
-def as_closed_as_now(
-    pool: Pool, arrays: Mapping[str, SavedArray], version: int
-) -> dict[str, SavedArray]:
-    """A snapshot's arrays as a backup records them. That may outlast all that guards them here."""
-    all_guards = accesses_to(pool, arrays.values(), version, is_kept=True)
+def as_closed_as_now(snapshot: Source, nodes: Mapping[str, _Node]) -> dict[str, _Node]:
+    """Arrays or groups as a backup records them. That may outlast all that guards them here."""
+    guards = _guards(snapshot, nodes)
     return {
-        name: replace(saved, **_most(saved, None, guards)._asdict())
-        for (name, saved), guards in zip(arrays.items(), all_guards, strict=True)
+        name: replace(saved, **_most(saved, None, guards[name])._asdict())
+        for name, saved in nodes.items()
     }
 
 

@@ -60,7 +60,7 @@ def restore_snapshot(
     fixed, prefix = pool.open_snapshot(snapshot), prefix.strip("/")
     fixed.under(prefix)
     fixed._warn_of_purged(prefix)
-    source = _FromSnapshot(pool, fixed)
+    source = FromSnapshot(pool, fixed)
     restore = Restore(pool, source, prefix, to, overwrite=to is None, attributes=attributes)
     # A quota counts once what the snapshot pays for, but it is charged only by a collection.
     names = restore.run(quota_pauses_s=_CHARGE_PAUSES_S if to is None else ())
@@ -74,7 +74,7 @@ def restore_snapshot(
     return names
 
 
-class _FromSnapshot:
+class FromSnapshot:
     """A `Source`. It notes the scratch arrays that it found lost, by their new names."""
 
     is_in_pool = is_trusted = True
