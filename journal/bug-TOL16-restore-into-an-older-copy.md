@@ -11,8 +11,10 @@ The manifest's key `labels` is optional. Earlier releases ignore it, and a backu
 
 **Tests.** `tests/restores/test_restores_into_copies.py`.
 
-**Cost.** A backup reads the coordinates that it lacks. One gets no checksum if it cannot be read, has changed since the snapshot, or is over 1 MiB and under a sixteenth written. Its variable is then restored only outside the dataset.
+**Cost.** A backup reads the coordinates that it lacks. One gets no checksum if it cannot be read, has changed since the snapshot, or is [vast and hardly written](bug-DSF6-sparse-coordinate-had-no-checksum.md). Its variable is then restored only outside the dataset.
 
 ## What is left
 
-An earlier backup has nothing of its labels, and the pool keeps nothing that tells its history from a copy's at an old version. Refusing all those would stop restores that are right. The case `older release` is expected to fail.
+An earlier backup has nothing of its labels, and the pool keeps nothing that tells its history from a copy's at an old version. Refusing all those would stop restores that are right.
+The variable itself can tell: if the pool has not written it since the backup's version, and it differs from the backup, the restore is refused. That costs one read of it.
+Once the copy has rewritten or deleted the variable, nothing is left to compare. The case `rewritten` is expected to fail.

@@ -14,8 +14,11 @@ def _forget_labels(backup):
     manifest.write_text(json.dumps(contents | {"checksum": _manifest._checksum(contents)}))
 
 
-@pytest.mark.open_bug("TOL16", cases=["older release"])
-@pytest.mark.parametrize("case", ["behind", "caught up", "caught up, older release", "control"])
+CASES = ["behind", "caught up", "caught up, older release", "caught up, older release, rewritten"]
+
+
+@pytest.mark.open_bug("TOL16", cases=["rewritten"])
+@pytest.mark.parametrize("case", [*CASES, "control"])
 def test_a_variable_is_not_restored_under_a_copys_labels(start_pool, public_dir, case):
     stand_ins = start_pool(3)
     for name in ("ocean/lat", "ocean/temp"):
@@ -37,18 +40,29 @@ def test_a_variable_is_not_restored_under_a_copys_labels(start_pool, public_dir,
         _forget_labels(backup)
     while "caught up" in case and pool.snapshot("other").version <= saved_at["version"]:
         other[0] = 1
+    if "rewritten" in case:
+        pool.open("ocean/temp")[:] = [1, 2, 3]
     done = stand_ins.command("restore", "--backup", backup, "--overwrite", check=False)
     assert pool.open("ocean/temp")[:].tolist() == pool.open("ocean/lat")[:].tolist()
     assert (done.returncode == 0) == (case == "control")
 
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
-def test_a_backup_with_no_checksums_of_labels_is_restored_into_its_own_pool(pool, tmp_path):
+@pytest.mark.parametrize("since", ["written", "appended to", "deleted", "restored", "unchanged"])
+def test_a_backup_with_no_checksums_of_labels_is_restored_into_its_own_pool(pool, tmp_path, since):
     for name in ("ocean/lat", "ocean/temp"):
         pool.create(name, 3, dims=["lat"])[:] = [1, 2, 3]
     back_up(pool, "ocean/temp", tmp_path / "backup")
     _forget_labels(tmp_path / "backup")
-    pool.open("ocean/temp")[:] = 0
+    if since == "written":
+        pool.open("ocean/temp")[:] = 0
+    elif since == "appended to":
+        with pool.open("ocean/temp").append(1) as rows:
+            rows[0] = 4
+    elif since == "deleted":
+        pool.delete("ocean/temp")
+    elif since == "restored":
+        restore_backup(pool, tmp_path / "backup", overwrite=True)
     restore_backup(pool, tmp_path / "backup", overwrite=True)
     assert pool.open("ocean/temp")[:].tolist() == [1, 2, 3]
 

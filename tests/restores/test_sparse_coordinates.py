@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 
-@pytest.mark.open_bug("DSF6")
 @pytest.mark.parametrize("rows", [5_000, 100_000], ids=["early", "control"])
 def test_a_variable_is_restored_beside_its_unchanged_coordinate(stand_ins, pool, public_dir, rows):
     for leaf in "time", "v":

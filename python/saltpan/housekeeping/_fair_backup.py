@@ -13,7 +13,7 @@ from saltpan.errors import NotFound, PermissionDenied, RangeLost, Unavailable
 from saltpan.housekeeping._npy_files import NoFileError, Stored
 
 # Unwritten bytes cost their owner nothing, and cost a backup as much time as any others.
-_UNWRITTEN_BYTES = 16 << 30
+UNWRITTEN_BYTES = 16 << 30
 _UNWRITTEN_FOR_A_BYTE = 16
 _PAGE_BYTES = 4096
 _CHUNK_BYTES = 1 << 20
@@ -31,7 +31,7 @@ def save_all(
     Arrays that were asked for by name, and have one owner, can hold up nobody else's.
     """
     infos = [each._describe() for each in arrays]
-    allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, _UNWRITTEN_BYTES))
+    allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, UNWRITTEN_BYTES))
     for info in infos:
         allowed_bytes[info.owner] += info.written_bytes * _UNWRITTEN_FOR_A_BYTE
     unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]

@@ -7,6 +7,8 @@ not show that a coordinate is the one that a saved variable had.
 import contextlib
 import hashlib
 import json
+import math
+from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -14,10 +16,11 @@ from saltpan import _native
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import Conflict, InDoubt, NotFound, PermissionDenied, RangeLost
-from saltpan.housekeeping import _npy_files
+from saltpan.housekeeping import _fair_backup, _npy_files
 from saltpan.pool import Pool
 
-# Unwritten bytes cost their owner nothing, so a backup reads only so many.
+# Unwritten bytes cost their owner nothing, so a backup reads only so many of each label. Beyond
+# that, each owner's labels share an allowance like the one that their saved arrays have.
 _UNWRITTEN_BYTES, _BYTES_FOR_A_WRITTEN_ONE = 1 << 20, 16
 _UNREADABLE = (InDoubt, NotFound, PermissionDenied, RangeLost, ValueError)
 
@@ -39,12 +42,15 @@ class Digest(NamedTuple):
 
 def take(pool: Pool, labels: Iterable[_native.ArrayInfo], version: int) -> dict[str, Digest]:
     """By name, the digests of those that can still be read as they were at that version."""
-    digests = {}
-    for info in labels:
+    digests, spent_bytes = {}, Counter[int]()
+    for info in sorted(labels, key=lambda it: math.prod(it.shape)):
         with contextlib.suppress(Conflict, *_UNREADABLE), pool.snapshot(info.name) as fixed:
             check_only_appended_to(pool, [info], version)
             label = fixed[info.name]
-            if label.nbytes <= _UNWRITTEN_BYTES + _BYTES_FOR_A_WRITTEN_ONE * label.written_bytes:
+            free_bytes = _UNWRITTEN_BYTES + _BYTES_FOR_A_WRITTEN_ONE * label.written_bytes
+            cost_bytes = max(label.nbytes - free_bytes, 0)
+            if spent_bytes[info.owner] + cost_bytes <= _fair_backup.UNWRITTEN_BYTES:
+                spent_bytes[info.owner] += cost_bytes
                 digests[info.name] = _digest(label, [*label.shape])
     return digests
 
