@@ -1,8 +1,11 @@
 """`doubts undo` leaves nothing of a change, and what it brings back is still the same array."""
 
+import itertools
 import shutil
 import signal
+import subprocess
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 import xarray as xr
@@ -78,3 +81,41 @@ def test_closing_an_array_after_an_undo_closes_its_snapshots(start_pool, second_
         alice.chmod("gauges/level", 0o600)
     with acting(stand_ins, CAROL) as carol:
         assert not seen(carol, "gauges/level", "nightly")
+
+
+def test_a_rename_over_an_array_is_taken_back_as_the_runbook_says(
+    start_pool, second_user, tmp_path
+) -> None:
+    """RBK5. An undo would leave the two joined, so it is refused."""
+
+    def prepare(stand_ins: StandIns, pool: saltpan.Pool) -> Change:
+        write_step(pool, "loads-the-modules", 0)
+        with acting(stand_ins, ALICE) as alice:
+            alice.create("gauges/draft", 3)[:] = 1
+            alice.create("gauges/level", 3)[:] = 2
+        pool.create_snapshot("nightly")
+        return lambda: pool.rename({"gauges/draft": "gauges/level"}, ["gauges/level"])
+
+    stand_ins, _ = leave_in_doubt(start_pool, prepare)
+    (doubt,) = (it for it in stand_ins.connect().doubts() if "gauges/level" in it.names)
+    refused = stand_ins.command("doubts", "undo", doubt.id, check=False)
+    assert '"gauges/draft" and "gauges/level" would stay one array' in refused.stderr
+    page = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
+    script = page.partition("### Undoing a rename")[2].split("```")[1].removeprefix("sh")
+    env = stand_ins.env | {"BACKUPS": str(tmp_path)}
+    subprocess.run(["sh", "-ec", script.replace("1", str(doubt.id))], env=env, check=True)
+    stand_ins.command("doubts", "keep", "--all")
+    with acting(stand_ins, ALICE) as alice:
+        assert [seen(alice, f"gauges/{it}") for it in ("draft", "level")] == [{1}, {2}]
+    for closed, other in itertools.permutations(["gauges/draft", "gauges/level"]):
+        with acting(stand_ins, ALICE) as alice:
+            alice.chmod(other, 0o644)
+            alice.chmod(closed, 0o600)
+        with acting(stand_ins, CAROL) as carol:
+            assert not seen(carol, closed, "nightly")
+            assert seen(carol, other, "nightly")
+    with acting(stand_ins, ALICE) as alice:
+        alice.purge("gauges/draft")
+    left = stand_ins.connect().open_snapshot("nightly")
+    assert "gauges/level" in left
+    assert "gauges/draft" not in left

@@ -8,5 +8,6 @@ mod opening;
 pub(crate) mod records;
 mod replay;
 mod settling;
+mod trial;
 
 pub use self::replay::Replay;

@@ -15,6 +15,14 @@ use crate::budget::StepBudget;
 use crate::snapshot::Snapshot;
 use crate::tree::STAGING;
 
+/// What the arrays that an undo makes again are to hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Copies {
+    WithBytes,
+    /// For a trial, which has no series.
+    Blank,
+}
+
 impl Directory {
     /// The ids of what undoing has to make again come from `fresh_id`.
     pub(crate) fn settle_doubt(
@@ -31,8 +39,7 @@ impl Directory {
                 Error::BadValue(format!("change {id} has been {done}, and that is final"));
             return if settled == outcome { Ok(()) } else { Err(refusal) };
         }
-        let may_settle = |it: &Doubt| user.operator || it.owner == Some(user.uid);
-        if doubts.open.get(&id).is_some_and(|record| !may_settle(&record.doubt)) {
+        if doubts.open.get(&id).is_some_and(|record| !may_settle(user, &record.doubt)) {
             return Err(Error::PermissionDenied(format!(
                 "change {id} is not user {}'s alone; ask its owner or an operator",
                 user.uid
@@ -43,7 +50,7 @@ impl Directory {
             Error::NotFound(format!("no change {id} is in doubt; `saltpan doubts` lists them"))
         })?;
         if outcome == Outcome::Refused
-            && let Err(error) = self.restore_names(&record.doubt, fresh_id)
+            && let Err(error) = self.restore_names(&record.doubt, fresh_id, Copies::WithBytes)
         {
             self.arrays.doubts.insert(record);
             return Err(error);
@@ -135,7 +142,12 @@ impl Directory {
 
     /// Makes all that is at or under a doubt's names as its first snapshot has it. An array is a new
     /// one if its bytes have changed, as after any restore.
-    fn restore_names(&mut self, doubt: &Doubt, fresh_id: ArrayId) -> Result<()> {
+    pub(super) fn restore_names(
+        &mut self,
+        doubt: &Doubt,
+        fresh_id: ArrayId,
+        kind: Copies,
+    ) -> Result<()> {
         let before = doubt.before.as_ref().map(|name| self.names().snapshot(name)).transpose()?;
         let (version, arrays, groups) = before.map_or_else(Default::default, |it: &Snapshot| {
             let groups = Vec::from_iter(it.groups.iter().map(|group| GroupInfo::clone(group)));
@@ -148,7 +160,7 @@ impl Directory {
         let present = Vec::from_iter(present.iter().map(|it| it.id));
         let mut fresh_ids = (0..).map(|number| fresh_id.derived(number));
         let changed = arrays.iter().filter(|it| !intact.contains(&it.id));
-        let copies = self.copy_all(changed.zip(&mut fresh_ids), version)?;
+        let copies = self.copy_all(changed.zip(&mut fresh_ids), version, kind)?;
 
         // Nothing fails from here on.
         let now = self.version;
@@ -185,6 +197,7 @@ impl Directory {
         &mut self,
         mut originals: impl Iterator<Item = (&'a ArrayInfo, ArrayId)>,
         version: Version,
+        kind: Copies,
     ) -> Result<BTreeMap<ArrayId, ArrayId>> {
         let (mut copies, now) = (BTreeMap::new(), self.version);
         let copied = originals.try_for_each(|(original, id)| {
@@ -198,7 +211,7 @@ impl Directory {
             self.arrays.tree.insert(id, &name, false);
             self.arrays.tree.attach(id, (STAGING, &leaf), None, now);
             copies.insert(original.id, id);
-            if bytes.is_empty() {
+            if bytes.is_empty() || kind == Copies::Blank {
                 return Ok(());
             }
             let (source, budget) = ((original.id, version), StepBudget::unlimited());
@@ -235,6 +248,10 @@ impl Directory {
             (record.last_catalog_change, record.modified_s) = (now, old.modified_s);
         });
     }
+}
+
+pub(super) fn may_settle(user: &User, doubt: &Doubt) -> bool {
+    user.operator || doubt.owner == Some(user.uid)
 }
 
 fn operator() -> User {

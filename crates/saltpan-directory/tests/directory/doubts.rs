@@ -10,7 +10,7 @@ use saltpan_proto::{
     TreePage, TxnId, Version,
 };
 
-use crate::pool::{Pool, spec, update};
+use crate::pool::{Pool, spec, update, user};
 
 impl Pool {
     /// Returns the directory as it is. What is logged from now on is not known to be committed.
@@ -557,20 +557,112 @@ fn check_nothing_leaks(mut pool: Pool) {
     assert_eq!(pool.directory.footprint_bytes(), Pool::new(3).directory.footprint_bytes());
 }
 
-#[test]
-#[should_panic(expected = "the purge took both")] // Known issue RBK5.
-fn an_undone_rename_leaves_two_separate_arrays() {
+/// Leaves `tail` in doubt, in a pool whose arrays "draft" and "result" are in an operator's snapshot.
+fn with_tail_in_doubt(tail: &[Step]) -> Pool {
     let mut pool = Pool::new(3);
-    ["draft", "result"].into_iter().for_each(|name| _ = pool.create(spec(name, &[8])));
+    for name in ["draft", "result"] {
+        let array = pool.create(spec(name, &[8]));
+        pool.write(array, 0..8);
+    }
     let backup = CatalogChange::CreateSnapshot { name: "nightly".into(), prefix: "".into() };
     pool.catalog(0, backup).expect("the name is free");
     let certain = pool.start_tail();
-    pool.replace(1, "draft", "result").expect("it owns both");
+    tail.iter().for_each(|step| take(&mut pool, step.clone()).expect("it is allowed"));
     pool.rebuild(certain);
+    pool
+}
+
+/// What the leader says before it logs a decision.
+fn leaders_check(pool: &mut Pool, uid: u32, doubt: u64, outcome: Outcome) -> Result<()> {
+    let (txn, change) = (pool.txn(0), CatalogChange::Settle { doubt, outcome });
+    let command = Command::Catalog { txn, user: user(uid), change, fresh_id: ArrayId(1 << 50) };
+    pool.directory.check_may_undo(&command)
+}
+
+/// Whether purging one array takes another from a snapshot of both.
+fn a_purge_takes_two(mut pool: Pool) -> bool {
+    // A purge also takes what a snapshot has under that name.
+    for name in pool.snapshot_names() {
+        pool.delete_snapshot(0, &name).expect("an operator may");
+    }
+    let backup = CatalogChange::CreateSnapshot { name: "probe".into(), prefix: "".into() };
+    pool.create(spec("never-empty", &[8]));
+    pool.catalog(0, backup).expect("nothing is in doubt");
+    let arrays = |pool: &Pool| pool.listing("", Some("probe")).expect("it is there").items;
+    let all = arrays(&pool);
+    all.iter().any(|array| {
+        let (mut pool, name) = (pool.clone(), array.spec.name.clone());
+        pool.catalog(1, CatalogChange::Purge { name, unchanged_since: None }).expect("it owns it");
+        arrays(&pool).len() + 1 < all.len()
+    })
+}
+
+#[test]
+fn the_leader_refuses_an_undo_that_would_leave_two_arrays_joined() {
+    let mv = |from, to| Step::Edit(rename(from, to));
+    let (create, write) =
+        (|it: &str| Step::Create(it.into()), |it: &str| Step::Write(it.into(), 0));
+    let tails = [
+        (true, vec![mv("draft", "result")]),
+        (true, vec![mv("draft", "result"), write("result")]),
+        (true, vec![mv("draft", "result"), Step::Edit(delete("result"))]),
+        (true, vec![mv("result", "old"), mv("draft", "result"), write("result")]),
+        (false, vec![mv("result", "old"), mv("draft", "result")]),
+        (false, vec![mv("result", "old"), create("result"), write("result")]),
+        (false, vec![create("new"), write("new"), mv("new", "result")]),
+        (false, vec![Step::Edit(delete("result")), mv("draft", "result")]),
+        (false, vec![write("result")]),
+    ];
+    for (is_refused, tail) in tails {
+        let mut pool = with_tail_in_doubt(&tail);
+        let id = pool.doubts()[0].id;
+        let answer = leaders_check(&mut pool, 1, id, Outcome::Refused);
+        assert_eq!(answer.is_err(), is_refused, "{tail:?}: {answer:?}");
+        assert_eq!(leaders_check(&mut pool, 1, id, Outcome::Committed), Ok(()));
+        assert_eq!(leaders_check(&mut pool, 2, id, Outcome::Refused), Ok(()), "the log refuses it");
+        pool.settle_all(Outcome::Refused);
+        assert_eq!(a_purge_takes_two(pool), is_refused, "{tail:?}");
+    }
+}
+
+#[test]
+fn arrays_that_an_earlier_release_left_joined_stop_no_undo() {
+    let mut pool = with_tail_in_doubt(&[Step::Edit(rename("draft", "result"))]);
     pool.settle_all(Outcome::Refused);
-    let purge = CatalogChange::Purge { name: "draft".into(), unchanged_since: None };
-    pool.catalog(1, purge).expect("it owns it");
-    assert!(pool.contents(Some("nightly")).contains_key("result"), "the purge took both");
+    let certain = pool.start_tail();
+    take(&mut pool, Step::Write("draft".into(), 0)).expect("it is back");
+    pool.rebuild(certain);
+    let id = pool.doubts()[0].id;
+    assert_eq!(leaders_check(&mut pool, 1, id, Outcome::Refused), Ok(()));
+}
+
+proptest! {
+    #[test]
+    fn the_leader_refuses_exactly_the_undos_after_which_a_purge_takes_two_arrays(
+        start in prop::collection::vec(step(), 0..40),
+        tail in prop::collection::vec(step(), 0..30),
+    ) {
+        let mut pool = Pool::new(3);
+        start.into_iter().for_each(|step| _ = take(&mut pool, step));
+        let certain = pool.start_tail();
+        tail.into_iter().for_each(|step| _ = take(&mut pool, step));
+        pool.rebuild(certain);
+        for Doubt { id, .. } in pool.doubts() {
+            let is_refused = leaders_check(&mut pool, 0, id, Outcome::Refused).is_err();
+            let mut undone = pool.clone();
+            undone.settle(0, id, Outcome::Refused).expect("an operator may");
+            undone.settle_all(Outcome::Committed);
+            prop_assert_eq!(a_purge_takes_two(undone), is_refused);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "it can only be kept")] // Known issue OPS23.
+fn a_rename_over_another_array_can_be_undone() {
+    let mut pool = with_tail_in_doubt(&[Step::Edit(rename("draft", "result"))]);
+    let id = pool.doubts()[0].id;
+    assert!(leaders_check(&mut pool, 1, id, Outcome::Refused).is_ok(), "it can only be kept");
 }
 
 #[test]

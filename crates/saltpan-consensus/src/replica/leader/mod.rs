@@ -13,7 +13,7 @@ use std::time::Duration;
 use raft::ReadState;
 use saltpan_directory::Scheduler;
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId, Version};
+use saltpan_proto::{Error, NodeId, Version, codec};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -33,7 +33,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Attested, BatchStep, Reply, Submission};
+use crate::wire::{Admission, Attested, BatchStep, Record, Reply, Submission};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -93,6 +93,12 @@ impl Leadership {
             } else if let Err(refusal) = state.directory.check_may_publish(batch) {
                 return drop(responder.send(Reply::Applied(Err(refusal))));
             }
+        }
+        if state.directory.has_doubts()
+            && let Ok(Record::Command(command, _)) = codec::decode(&submission.record)
+            && let Err(refusal) = state.directory.check_may_undo(&command)
+        {
+            return drop(responder.send(Reply::Applied(Err(refusal))));
         }
         self.pipeline.submit(submission, responder);
     }
