@@ -17,4 +17,4 @@ Nodes that are added to a running pool join with as much as the others. `up` the
 
 **Tests.** `one_user_leaves_flash_for_the_next`, also `in_a_pool_that_has_grown`, and `stand_ins_offer_no_more_than_their_disk_has_free`, in `limits/test_limits_by_default.py`.
 
-**Cost.** A default pool takes at most 80% of what was free. In a pool that has grown while it runs, the nodes keep the limits, but the directory goes by the old offers until they restart. So `status` may not name a user at their limit, and a node that restarts alone gets less data than the rest. Files that others write later can still fill the disk.
+**Cost.** A default pool takes at most 80% of what was free. In a pool that has grown while it runs, the nodes keep the limits, but the directory goes by the old offers until they restart. So `status` may name the wrong limit or none, and a node that restarts alone gets less data than the rest. That is the open bug OPS24: only a node that joins tells the directory what it offers. Files that others write later can still fill the disk.

@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found shards that are damaged, unreadable or deleted. Its flash may be dying."
 
+      - alert: SaltpanDriveFailed
+        expr: saltpan_flash_drives_failed > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} goes on without a drive, which its log names."
+
       # Set the limit to the drives' rating. Those sold as read-intensive are rated for 1.
       - alert: SaltpanFlashWear
         expr: increase(saltpan_wear_written_bytes_total[1d]) / saltpan_wear_drive_bytes > 1

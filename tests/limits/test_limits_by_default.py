@@ -114,6 +114,15 @@ def test_stand_ins_offer_no_more_than_their_disk_has_free(small_disk: None, publ
         assert 700 < offered_mib() < 900
 
 
+@pytest.mark.open_bug("OPS24", shows="often")
+def test_status_names_the_limit_of_a_user_who_fills_a_pool_that_has_grown(small_disk: None) -> None:
+    with standins.running(1) as stand_ins:
+        stand_ins.command("up", "--nodes", 6)
+        standins.wait_until(lambda: stand_ins.total("flash_capacity_bytes") < 9e8, "smaller shares")
+        stand_ins.run(0, FILL, uid=60001)
+        assert stand_ins.status()["users"]["60001"]["at_limit"] == ["flash"]
+
+
 def test_one_user_leaves_flash_for_the_next_in_a_pool_that_has_grown(small_disk: None) -> None:
     with standins.running(3) as stand_ins:
         stand_ins.command("up", "--nodes", 6)
