@@ -28,4 +28,5 @@ mod snapshot_deletion;
 mod snapshots;
 pub(crate) mod staging;
 mod successors;
+mod unfreed;
 mod validation;

@@ -318,6 +318,6 @@ impl Record {
 }
 
 /// The groups above a name, and then the name.
-pub(super) fn outermost_first(name: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn outermost_first(name: &str) -> impl Iterator<Item = &str> {
     name.match_indices('/').map(|(end, _)| &name[..end]).chain([name])
 }

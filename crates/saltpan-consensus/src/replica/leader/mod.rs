@@ -11,7 +11,7 @@ mod watermark_flush;
 use std::time::Duration;
 
 use raft::ReadState;
-use saltpan_directory::Scheduler;
+use saltpan_directory::{Directory, Scheduler};
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
 use saltpan_proto::{Error, NodeId, Version, codec};
 use saltpan_runtime::Caller;
@@ -94,11 +94,20 @@ impl Leadership {
                 return drop(responder.send(Reply::Applied(Err(refusal))));
             }
         }
-        if state.directory.has_doubts()
+        // Few commands are held back, so they are decoded only in the states that call for it.
+        let (directory, is_behind) = (&state.directory, self.scheduler.is_none());
+        if (is_behind || directory.has_doubts() || directory.has_unfreed_groups())
             && let Ok(Record::Command(command, _)) = codec::decode(&submission.record)
-            && let Err(refusal) = state.directory.check_may_undo(&command)
         {
-            return drop(responder.send(Reply::Applied(Err(refusal))));
+            // It may have yet to apply a deletion that has been confirmed.
+            if is_behind && Directory::may_wait_for_freeing(&command) {
+                return decline(responder);
+            }
+            let answer =
+                directory.check_may_undo(&command).map(|()| directory.wait_for_freeing(&command));
+            if let Some(answer) = answer.transpose() {
+                return drop(responder.send(Reply::Applied(answer)));
+            }
         }
         self.pipeline.submit(submission, responder);
     }

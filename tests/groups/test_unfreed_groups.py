@@ -1,0 +1,51 @@
+"""A large group is freed over many entries. What takes its names meanwhile is no heir (OPR3)."""
+
+import pytest
+
+import saltpan
+from saltpan._revision import Revision
+from standins import wait_until
+
+ARRAYS, LAST = 20_000, "latest/9999"  # Names are freed in their sorted order.
+
+
+def _fill(pool: saltpan.Pool, group: str) -> None:
+    model = pool.create(f"{group}/0", 1, "u1", mode=0o644)._describe()
+    keys = ("shape", "dtype", "item_bytes", "scratch", "attrs", "dims", "storage")
+    spec = {key: getattr(model, key) for key in keys} | {"fill": [*model.fill]}
+    for first in range(1, ARRAYS, 2000):
+        revision = Revision(pool)
+        for number in range(first, min(first + 2000, ARRAYS)):
+            revision.edit("CreateArray", spec=spec | {"name": f"{group}/{number}"}, mode=0o644)
+        revision.commit()
+
+
+@pytest.mark.parametrize("case", ["moved", "made", "replaced and moved on"])
+def test_closing_an_array_closes_only_what_it_has_replaced(start_pool, second_user, case):
+    stand_ins = start_pool(1, memory="1GiB")
+    pool = stand_ins.connect()
+    _fill(pool, "latest")
+    pool.create("next/9999", 1, mode=0o644)
+    pool.create_snapshot("paper", "latest")
+    if case == "replaced and moved on":
+        revision = Revision(pool)
+        revision.rename({"next": "latest"}, replace=True)
+        revision.commit()
+    else:
+        pool.delete("latest", recursive=True)
+    if case == "made":
+        pool.create(LAST, 1)
+    elif case == "moved":
+        pool.move("next", "latest")
+    else:
+        pool.move("latest", "later")
+    wait_until(lambda: stand_ins.status()["arrays"] < 10, "the old arrays to be freed")
+    pool.chmod("later/9999" if case == "replaced and moved on" else LAST, 0o600)
+    code = f"""
+        try:
+            print(pool.open_snapshot("paper")[{LAST!r}][0])
+        except (saltpan.PermissionDenied, saltpan.NotFound):
+            print("closed")
+    """
+    is_closed = "closed" in stand_ins.run(0, code, uid=second_user)
+    assert is_closed == (case == "replaced and moved on")
