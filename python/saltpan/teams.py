@@ -220,6 +220,8 @@ class Team:
         def finish(frame: FrameType) -> None:
             nonlocal is_committed
             self._hand_over_state()
+            if stack and not is_committed:
+                files.end_step()
             if stack and self._variables and not is_committed:
                 self._variables.commit(stack, is_last=True, finish=frame)
             self._native.finish()
@@ -244,6 +246,8 @@ class Team:
                 finally:
                     step._finish, self._state.values.is_in_step = None, False
                     self._hand_over_state()
+                if stack and not is_committed:
+                    files.end_step()
                 if stack and self._variables and not is_committed:
                     self._variables.commit(stack, is_last=step.number + 1 == count)
                 begun = self._native.next_step()

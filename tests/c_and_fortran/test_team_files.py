@@ -1,4 +1,4 @@
-"""A Fortran job's output files (LNC2), and its long messages (LNC8)."""
+"""A Fortran job's output files (LNC2, PRG4, PRG5, PRG8), and its long messages (LNC8)."""
 
 import subprocess
 
@@ -52,6 +52,70 @@ def test_a_restart_keeps_the_steps_lines_or_is_refused(stand_ins, pool, public_d
     else:
         assert job.returncode
         assert "its steps write" in errors
+
+
+def carried_on(stand_ins, folder, program: list[str]) -> tuple[int, str]:
+    """How a job ends that dies once, and goes on when there is a file `go`."""
+    for _ in range(2):
+        with launched(stand_ins, 1, program, "--name", "files-" + folder.name) as job:
+            errors = job.communicate(timeout=120)[1]
+        (folder / "go").touch()
+    return job.returncode, errors
+
+
+@pytest.mark.parametrize(
+    ("before", "record"),
+    [
+        ("open (10, file='link/fort.10')", "write (10, *) step"),
+        ("open (10, file='fort.10', access='stream')", "write (10) step"),
+        ("", "write (10, *) step"),
+        ("open (10, file='fort.10')", "rewind (10); write (10, *) step"),
+    ],
+    ids=["linked", "stream", "never opened", "rewound"],
+)
+def test_a_restart_is_refused_only_if_it_overwrites_the_steps_records(
+    stand_ins, pool, public_dir, before, record
+):
+    (public_dir / "link").symlink_to(".")
+    body = f"""
+        {before}
+        inquire (file="go", exist=may_go_on)
+        call saltpan_steps(team, 4)
+        do while (saltpan_next_step(team, step))
+          if (step == 3 .and. .not. may_go_on) call kill(getpid(), 9)
+          {record}
+        end do
+    """
+    status, errors = carried_on(stand_ins, public_dir, built(public_dir, body))
+    assert ("its steps write" in errors) == bool(status) == ("rewind" not in record), errors
+
+
+CXX = """
+#include <filesystem>
+#include <fstream>
+#include <saltpan.h>
+int main(int, char **words) {
+    saltpan_pool *pool; saltpan_team *team; int64_t step;
+    std::filesystem::current_path(words[1]);
+    saltpan_connect(&pool), saltpan_team_join(pool, &team), saltpan_declare_restartable(team);
+    std::ofstream rows("rows", std::ios::app);
+    if (saltpan_steps(team, 3)) return 1;
+    while (!saltpan_next_step(team, &step) && step >= 0) {
+        if (step == 2 && !std::filesystem::exists("go")) std::_Exit(9);
+        rows << step << END;
+    }
+}
+"""
+
+
+@pytest.mark.open_bug("PRG5")
+@pytest.mark.parametrize("end", ["' '", "std::endl"], ids=["buffered", "control"])
+def test_a_cxx_stream_keeps_the_steps_lines(stand_ins, pool, public_dir, end):
+    (public_dir / "job.cc").write_text(CXX.replace("END", end))
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    subprocess.run(["c++", "-std=c++17", "job.cc", *flags, "-o", "job"], cwd=public_dir, check=True)
+    status, errors = carried_on(stand_ins, public_dir, [str(public_dir / "job"), str(public_dir)])
+    assert (status, (public_dir / "rows").read_text().split()) == (0, [*"012"]), errors
 
 
 def test_long_messages_arrive_whole_within_a_nodes_memory(start_pool, public_dir):

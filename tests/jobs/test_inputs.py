@@ -77,6 +77,12 @@ CHANGED = {
     "file that C reads": ("/rate'", job("np.savetxt('rate', [2])", FGETC)),
     "folder": ("the listing", job(NEW_FILE, "x = len(os.listdir(home + '-in'))")),
     "pattern": ("the listing", job(NEW_FILE, "import glob; x = len(glob.glob(home + '-in/*'))")),
+    "pattern, beside an output": (
+        "the listing",
+        job(
+            NEW_FILE, "import glob; x = len(glob.glob(home + '-in/n*')); np.save(home + '-in/a', 1)"
+        ),
+    ),
     "pattern of a path": (
         "the listing",
         job(NEW_FILE, "import pathlib; x = len([*pathlib.Path(home + '-in').glob('*')])"),
@@ -103,6 +109,24 @@ SAME = {
     ),
     "name in a listing": job(
         "pass", "x = 1\nif name + '2' not in pool.list(home): pool.create(name + '2', 1)"
+    ),
+    "folder that steps add to": adding(
+        "os.makedirs(home, exist_ok=True); x = sum('csv' in it for it in os.listdir(home))",
+        "np.save(f'{home}/{step.number}', 1)",
+        "x",
+    ),
+    "pattern that steps add to": adding(
+        "import glob; glob.glob(home + '-*.npy')", "np.save(f'{home}-{step.number}', 1)", "1"
+    ),
+    "group that the job adds to": job(
+        "pass", "x = sum('rate' in it for it in pool.list(home)); pool.create(home + '/mean', 1)"
+    ),
+    "header of an output": adding(
+        "import netCDF4\n"
+        "for step in team.once(): netCDF4.Dataset(home, 'w').close()\n"
+        "with netCDF4.Dataset(home) as given: x = len(given.groups)",
+        "with netCDF4.Dataset(home, 'a') as nc: nc.last = step.number",
+        "x",
     ),
     "repeatable": job(WRITE, "with team.repeatable(): x = min(rate[0], 1.0)"),
     "written by the job": job("pass", "with team.repeatable(): rate[:] = 2\nx = rate[:].sum()"),
@@ -224,3 +248,26 @@ def test_what_another_program_reads_for_the_job_gives_no_mixed_answer(stand_ins,
 def test_a_variable_of_the_environment_gives_no_mixed_answer(stand_ins, pool, name):
     [trial] = trials(stand_ins, adding(f"x = int(os.environ.get({name!r}, 0))", "", "x"))
     trial._replace(endings=trial.endings[1:]).refusals()
+
+
+def test_a_folder_that_steps_take_names_from_gives_no_mixed_answer(stand_ins, pool):
+    program = adding(
+        "os.system(f'mkdir {home} && cd {home} && touch 1 2 4'); queue = sorted(os.listdir(home))",
+        "name = queue[step.number]; os.rename(f'{home}/{name}', f'{home}/9{name}')",
+        "int(name)",
+    )
+    assert trials(stand_ins, program)[0].refusals()
+
+
+@pytest.mark.open_bug("KN47")
+def test_a_listing_that_steps_add_to_gives_no_mixed_answer(stand_ins, pool):
+    listed = "os.makedirs(home, exist_ok=True); x = len(os.listdir(home))"
+    trials(stand_ins, adding(listed, "np.save(f'{home}/{step.number}', 1)", "x"))[0].refusals()
+
+
+@pytest.mark.open_bug("PRG7")
+@pytest.mark.parametrize("folder", ["home", "'.'"], ids=["listed", "control"])
+def test_a_job_may_die_in_the_first_step_that_adds_to_a_listing(stand_ins, pool, folder):
+    listed = "os.makedirs(home, exist_ok=True); os.listdir(home)"
+    saved = f"if step.number == 1: np.save({folder} + '/out', 1); moment()"
+    assert trials(stand_ins, adding(listed, saved, "1"))[0].refusals() == []

@@ -1,7 +1,8 @@
-"""What a committed step wrote to a file is not silently gone after a restart (LNC2)."""
+"""What a committed step wrote to a file is not silently gone after a restart (LNC2, PRG4-8)."""
 
 import pytest
 
+from jobs.launching import launched, python
 from jobs.restarting import trials
 from jobs.test_variables import loop
 
@@ -11,7 +12,44 @@ f = c.fopen(home.encode(), b'{}')"""
 PUT, READ = "c.fputs(b'row', f)", "c.fclose(f) or open(home).read()"
 ECHO, CAT = "os.system(f'echo row >>{home}')", "open(home).read()"
 HDF5 = "import h5py\ndef save(name): h5py.File(name, 'w').close()\n"
+OPEN = "import ctypes; f = ctypes.CDLL(None).open(home.encode(), os.O_RDWR | {}, 0o666)\n"
+UNCUT = OPEN.format("os.O_CREAT")
+LINKED = """os.system(f'mkdir -p {home}-real; ln -sfn {home}-real {home}-link')
+home += '-link/rows'
+"""
+REWIND = "os.lseek(f, 0, 0); os.write(f, b'%d' % step.number)"
+AS_A_SCRIPT = "os.system(f'env -u LD_PRELOAD rm -f {home}')"
+IF_THERE = """os.path.exists(home) and os.system(f'env -u LD_PRELOAD sh -c "{}"')"""
+WAL = """import sqlite3
+def connect():
+    db = sqlite3.connect(home, isolation_level=None)
+    return db.execute('pragma journal_mode=wal').execute('create table if not exists t (n unique)')
+connect().connection.close(); db = connect(); team.declare_restartable()"""
+INSERT = "db.execute('replace into t values (?)', [step.number])"
+SELECT = "db.execute('select * from t').fetchall()"
+NETCDF = """import netCDF4; team.declare_restartable()
+for step in team.once():
+    with netCDF4.Dataset(home, 'w', format='NETCDF3_CLASSIC') as nc:
+        nc.createVariable('v', 'i4', [nc.createDimension('t'), nc.createDimension('x', 3000)])
+nc = netCDF4.Dataset(home, 'a')"""
+FIVE = "step in team.steps(5)"
 LOST = {
+    "overwritten": loop(UNCUT, "os.write(f, b'row')", CAT),
+    "overwritten by longer rows": loop(
+        UNCUT, "os.write(f, b'%d' % step.number * 9**step.number)", CAT
+    ),
+    "overwritten in the next loop": loop(
+        UNCUT + "for step in team.steps(2): os.write(f, b'set up')", "os.write(f, b'row')", CAT
+    ),
+    "cut under a link": loop(
+        LINKED + "f = open(home, 'a'); f.truncate(0)", "f.write('row')", "f.close() or " + CAT
+    ),
+    "mapped": loop(
+        "m = np.memmap(home, 'u1', 'w+', shape=3); m[:] = 0; team.declare_restartable()",
+        "m[step.number] = 1",
+        "m",
+    ),
+    "database removed": loop("os.system(f'rm -f {home}*')\n" + WAL, INSERT, SELECT),
     "stream": loop(C.format("w"), PUT, READ),
     "emptied by a child": loop("os.system(f'echo head >{home}')", ECHO, CAT),
     "removed by a child": loop(
@@ -31,6 +69,36 @@ LOST = {
     ),
 }
 KEPT = {
+    "buffered, and not checked": loop(
+        "team.declare_restartable(); f = open(home, 'a')", "f.write('row')", "f.close() or " + CAT
+    ),
+    "written on from its end": loop(UNCUT + "os.lseek(f, 0, 2)", "os.write(f, b'row')", CAT),
+    "records in their places": loop(UNCUT, "os.lseek(f, step.number, 0); os.write(f, b'r')", CAT),
+    "rewound": loop(UNCUT, REWIND, CAT, FIVE),
+    "rewound and cut": loop(UNCUT, REWIND + "; os.ftruncate(f, 1)", CAT, FIVE),
+    "buffered in blocks": loop(
+        NETCDF, "nc['v'][step.number] = step.number; nc.sync()", "nc['v'][:, 0]", FIVE
+    ),
+    "database": loop(WAL, INSERT, SELECT),
+    "made only if missing": loop(
+        "import h5py; h5py.File(home, 'a').close()",
+        "with h5py.File(home, 'a') as f: f.attrs[str(step.number)] = 1",
+        "len(h5py.File(home).attrs)",
+    ),
+    "temporary": loop(
+        "import tempfile; name = tempfile.mkstemp(dir='.')[1]",
+        "with open(name, 'a') as f: f.write('row')",
+        "1",
+    ),
+    "rotated": loop(
+        IF_THERE.format("mv --backup=t {home} {home}.1"),
+        ECHO,
+        "len(os.popen(f'cat {home}*').readlines())",
+    ),
+    "removed, and let go": loop(
+        AS_A_SCRIPT + "\nwith team.repeatable(): open(home, 'a').close()", ECHO, "1"
+    ),
+    "end lost with its machine": loop(IF_THERE.format(": >{home}; touch -d @9 {home}"), ECHO, "1"),
     "buffered by C": loop(C.format("a"), PUT, READ),
     "buffered by Python": loop("f = open(home, 'a')", "f.write('row')", "f.close() or " + CAT),
     "repeatable": loop("with team.repeatable(): os.system(f'echo head >{home}')", ECHO, "1"),
@@ -67,7 +135,41 @@ def test_a_restart_names_a_file_that_an_uncommitted_step_added_to(stand_ins, poo
     assert "may get the next step's output twice" in trial.endings[1][2]
 
 
+def test_steps_do_not_add_to_a_file_that_the_jobs_script_has_removed(stand_ins, pool):
+    [trial] = trials(stand_ins, loop(AS_A_SCRIPT, ECHO, CAT))
+    refusals = trial._replace(endings=trial.endings[:-1]).refusals()
+    assert refusals
+    assert all("removed or overwritten" in it for it in refusals), refusals
+
+
+@pytest.mark.parametrize("how", ["nullcontext()", "team.repeatable()"], ids=["cleared", "control"])
+def test_one_rank_does_not_clear_the_output_of_another(stand_ins, pool, tmp_path, how):
+    code = f"""
+        from contextlib import nullcontext
+        os.chdir({str(tmp_path)!r}), team.declare_restartable()
+        with {how}:
+            team.rank or os.system("rm -rf out; mkdir out")
+        team.barrier()
+        for step in team.steps(2):
+            if step.number and not Path("go").exists():
+                sys.exit(9)
+            team.rank and Path("out", str(step.number)).write_text("row")
+    """
+    for _ in range(2):
+        with launched(stand_ins, 2, python(code), "--name", "clear-" + how[:4]) as job:
+            errors = job.communicate(timeout=120)[1]
+        (tmp_path / "go").touch()
+    assert ("its steps write" in errors) == bool(job.returncode) == ("null" in how), errors
+
+
 @pytest.mark.open_bug("LNC2")
 def test_an_output_that_the_jobs_script_removes_loses_no_step(stand_ins, pool):
-    as_a_script = "os.system(f'env -u LD_PRELOAD rm -f {home}')"
-    trials(stand_ins, loop(as_a_script, ECHO, CAT))[0].refusals()
+    trials(stand_ins, loop(AS_A_SCRIPT, ECHO, CAT))[0].refusals()
+
+
+@pytest.mark.open_bug("PRG8")
+@pytest.mark.parametrize("flags", ["os.O_TRUNC", "0"], ids=["emptied", "control"])
+def test_a_job_with_a_work_file_is_carried_on(stand_ins, pool, flags):
+    opened = OPEN.format(f"os.O_CREAT | {flags}")
+    [trial] = trials(stand_ins, loop(opened, "os.pwrite(f, b'%d' % step.number, 0)", "1"))
+    assert trial.refusals() == []

@@ -689,6 +689,25 @@ def test_a_name_for_the_state_may_serve_a_function_for_each_year(stand_ins, pool
     assert trials(stand_ins, program)[0].refusals() == []
 
 
+@pytest.mark.open_bug("RUN7")
+@pytest.mark.parametrize(
+    "calls",
+    ["list(map(run_year, range(2)))", "for year in range(2): run_year(year)"],
+    ids=["map", "control"],
+)
+def test_a_name_for_the_state_may_serve_a_function_that_map_calls(stand_ins, pool, calls):
+    program = f"""
+        total = team.state["total"] = np.zeros(1)
+        def run_year(year):
+            for step in team.steps(2):
+                moment()
+                total[0] += 1
+        {calls}
+        result(total)
+    """
+    assert trials(stand_ins, program)[0].refusals() == []
+
+
 @pytest.mark.parametrize("saved", ["1 + requeues", "1"], ids=["edited", "control"])
 def test_a_file_that_is_edited_before_a_restart_gives_no_mixed_answer(stand_ins, pool, saved):
     edit = (

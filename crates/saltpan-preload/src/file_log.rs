@@ -74,7 +74,8 @@ pub extern "C" fn start() -> c_int {
 /// What `open` does with these flags.
 pub fn of_flags(flags: usize) -> FileUse {
     match flags as c_int {
-        flags if flags & (libc::O_TRUNC | libc::O_EXCL) != 0 => FileUse::Anew,
+        flags if flags & libc::O_EXCL != 0 => FileUse::Make,
+        flags if flags & libc::O_TRUNC != 0 => FileUse::Anew,
         flags if flags & libc::O_ACCMODE == libc::O_RDONLY => FileUse::Read,
         _ => FileUse::Write,
     }
@@ -87,6 +88,7 @@ pub fn of_flags(flags: usize) -> FileUse {
 pub unsafe fn of_mode(mode: usize) -> FileUse {
     // SAFETY: the caller's promise.
     match unsafe { CStr::from_ptr(mode as *const c_char) }.to_bytes() {
+        [b'w', b'x', ..] | [b'w', _, b'x', ..] => FileUse::Make,
         [b'w', ..] => FileUse::Anew,
         [b'r', rest @ ..] if !rest.contains(&b'+') => FileUse::Read,
         _ => FileUse::Write,

@@ -90,11 +90,14 @@ pub enum FileUse {
     Remove,
     /// Cut it off: by name, or at its start or its present position.
     Cut,
+    /// Made it, by a call that would have failed if it had been there.
+    Make,
 }
 
 impl FileUse {
     /// In the order of their numbers.
-    pub const ALL: [Self; 5] = [Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Cut];
+    pub const ALL: [Self; 6] =
+        [Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Cut, Self::Make];
 }
 
 /// Whether a path is where the system, Python or MPI keep their own files, and no job its data.

@@ -204,10 +204,11 @@ pub fn note_input(what: &str, digest: u64) {
     team::note_input(what, digest);
 }
 
-/// The program has itself made such an input.
+/// The program has itself made such an input, or added its output to one.
 #[pyfunction]
-pub fn note_own_input(what: &str) {
-    team::note_own_input(what);
+#[pyo3(signature = (what, *, is_output = false))]
+pub fn note_own_input(what: &str, is_output: bool) {
+    team::note_own_input(what, is_output);
 }
 
 /// The program is about to enter a loop. Its snapshots have these arrays and groups.

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from saltpan import _native
-from saltpan._restarts import listings
+from saltpan._restarts import buffers, listings
 
 _MAX_HASHED_BYTES = 64 << 20
 """For all that is read before one loop. The larger files are compared by size and time."""
@@ -29,6 +29,7 @@ _SYSTEM = (
     *(f"{top}/{it}/" for top in (sys.prefix, sys.base_prefix) for it in ("lib", "share", "etc")),
 )
 """Libraries keep their settings and caches there."""
+_OF_SQLITE = ("-wal", "-shm", "-journal")
 
 _MAX_LOOPS = 64
 _MAX_INPUTS = 64
@@ -46,6 +47,10 @@ _made: set[str] = set()
 _changed: set[str] = set()
 """Those that the log shows it, or a child, to have written outside the steps."""
 _written: dict[str, bool] = {}
+_logged_inputs: set[str] = set()
+"""Those that only compiled code or a child has read outside the steps."""
+_stepped: set[str] = set()
+"""Those that steps have written."""
 _is_in_loop, _left_loop_ns = False, 0
 
 
@@ -84,7 +89,6 @@ class History:
 
     def commit(self) -> None:
         """Add the open step."""
-        _native.file_events()  # Those of steps are judged in Rust.
         self.periods[-1] = *self.periods[-1][:2], time.time_ns()
         while _written:
             path, has_added = _written.popitem()
@@ -121,8 +125,9 @@ class History:
 def enter_loop() -> Stretch:
     """Hand the files that have been read to the guard."""
     global _is_in_loop
-    _note_logged()
+    buffers.flush()
     listings.enter_loop()
+    _note_logged()
     _is_in_loop, room_bytes = True, _MAX_HASHED_BYTES
     for signature, path in sorted((it, path) for path, it in _read.copy().items()):
         data, room_bytes = repr(signature).encode(), room_bytes - signature[0]
@@ -139,6 +144,22 @@ def enter_loop() -> Stretch:
     return stretch
 
 
+def end_step() -> None:
+    """A step is about to commit. Whether a restart would lose its output is judged in Rust."""
+    buffers.flush()
+    changed = {path for kind, path, _, _ in _native.file_events() if kind != "Read"}
+    _stepped.update(itertools.islice(changed, max(_MAX_NOTED - len(_stepped), 0)))
+    _exempt_outputs(changed)
+
+
+def _exempt_outputs(changed: set[str]) -> None:
+    """What the job writes is no input, although a library may read it to learn its layout."""
+    listings.note_made(changed)
+    for path in _logged_inputs & _stepped:
+        _logged_inputs.remove(path)
+        _native.note_own_input(f"the file {path!a}", is_output=True)
+
+
 def leave_loop() -> None:
     """The loop has ended."""
     global _is_in_loop, _left_loop_ns
@@ -148,14 +169,15 @@ def leave_loop() -> None:
 
 def _note_logged() -> None:
     """Add what compiled code and child processes have done since the last loop."""
-    read = {}
+    read, made = {}, set()
     for kind, given, before, is_repeatable in _native.file_events():
         if not (path := _followed(given)):
             continue
         if kind != "Read" and len(_changed) < _MAX_NOTED:
             _changed.add(path)
+            made.add(path)
         if is_repeatable:
-            if kind in ("Anew", "Write"):
+            if kind in ("Anew", "Make", "Write"):
                 _native.note_own_input(f"the file {path!a}")
         elif kind == "Read":
             read[path] = before
@@ -164,6 +186,8 @@ def _note_logged() -> None:
     # libnetcdf reads a file's first bytes before it opens it for writing.
     _logged.update(read.keys() - _read.keys())
     _read.update({path: read[path] for path in read.keys() - _changed - _made})
+    _logged_inputs.update(_logged & _read.keys())
+    _exempt_outputs(made)
 
 
 def _await_later_dates(than_ns: int) -> None:
@@ -211,13 +235,15 @@ def _note(event: str, arguments: tuple[Any, ...]) -> None:
 def _followed(given: Any) -> str | None:
     path = os.path.abspath(os.fsdecode(given))
     is_code = path.endswith(".py") or "/__pycache__/" in path or "-packages/" in path
-    return None if is_code or path.startswith(_SYSTEM) else path
+    return None if is_code or path.startswith(_SYSTEM) or path.endswith(_OF_SQLITE) else path
 
 
 def _note_open(given: Any, flags: int) -> None:
     if not (path := _followed(given)):
         return
     writes, is_anew = flags & os.O_ACCMODE != os.O_RDONLY, flags & (os.O_TRUNC | os.O_EXCL)
+    if writes:
+        buffers.note_open(path)
     if _is_in_loop:
         if writes and len(_written) < _MAX_NOTED:
             _written.setdefault(path, not is_anew or path in _read_in_loop)
@@ -227,7 +253,8 @@ def _note_open(given: Any, flags: int) -> None:
         _made.add(path)
         if not _native.watches_inputs():
             _native.note_own_input(f"the file {path!a}")
-        elif not os.path.isdir(path):  # `tempfile` names the folder of a nameless file.
+        # `tempfile` names the folder of a nameless file.
+        elif not flags & os.O_EXCL and not os.path.isdir(path):
             _note_cleared(path, is_rewritten=True)
     elif not flags & (os.O_WRONLY | os.O_APPEND) and path not in _made:
         is_wanted = len(_read) < _MAX_NOTED and _native.watches_inputs()

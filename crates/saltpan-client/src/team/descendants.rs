@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
+use saltpan_proto::preload::FILE_LOG_VARIABLE;
 
 use super::environment;
 use super::rules::Rules;
@@ -46,9 +47,22 @@ pub(super) fn of_rank() -> Option<&'static Rules> {
     shown().filter(|own| !own.uses_steps.load(SeqCst))?;
     let find = || {
         let ancestors = std::iter::successors(parent_of("self"), |pid| parent_of(pid));
-        ancestors.filter_map(|pid| pages_of(&pid)).flatten().collect()
+        ancestors.chain(starter()).filter_map(|pid| pages_of(&pid)).flatten().collect()
     };
     PAGES.get(|_| true, find).iter().copied().find(|it| it.uses_steps.load(SeqCst))
+}
+
+/// The process whose log of files this one inherited. One that was started with `&` has no other way
+/// to it. A job that a rank has submitted inherits that too, but is in another session.
+fn starter() -> Option<String> {
+    // The process may have put a log of its own in the variable since it began.
+    let variables = std::fs::read("/proc/self/environ").ok()?;
+    let mut each = variables.split(|&byte| byte == 0);
+    let value =
+        each.find_map(|it| it.strip_prefix(FILE_LOG_VARIABLE.to_bytes())?.strip_prefix(b"="))?;
+    let pid = str::from_utf8(value).ok()?.split(':').next()?;
+    // SAFETY: the calls change nothing.
+    unsafe { libc::getsid(pid.parse().ok()?) == libc::getsid(0) }.then(|| pid.into())
 }
 
 fn parent_of(pid: &str) -> Option<String> {

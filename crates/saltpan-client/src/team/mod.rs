@@ -5,12 +5,14 @@
 //! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
 //! what a restart would do twice, and reads that it would answer otherwise (`overtaking`, `pins`, `inputs`).
 //! A restart must also enter the same loops (`trail`), find the same arrays (`targets`), have
-//! the same [`Variables`], and clear no file that steps have written (`outputs`).
+//! the same [`Variables`], and keep what steps have written to files (`outputs`).
 
 mod channel;
 mod checkpoint;
+mod clearings;
 mod complaints;
 mod descendants;
+mod descriptors;
 mod environment;
 mod exit;
 mod fence;

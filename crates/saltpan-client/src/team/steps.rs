@@ -278,7 +278,13 @@ impl Steps {
             // The loop has been counted, so it cannot be entered again.
             let compared = compared.map_err(|it| self.refusal.insert(guard::report(it)).clone());
             flush_files();
-            if let Some(problem) = compared?.or_else(|| outputs::enter_loop(self.loops)) {
+            if let Some(problem) = compared? {
+                return Err(self.refuse(&problem));
+            }
+            if has_run && !self.is_behind() {
+                share_clearings(channel)?;
+            }
+            if let Some(problem) = outputs::enter_loop(self.loops, is_over) {
                 return Err(self.refuse(&problem));
             }
             if let Some(doubt) = (has_run && !is_over).then(outputs::doubt).flatten() {
@@ -456,6 +462,11 @@ impl Steps {
                 let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
                 let reads = (&self.watch.past, &self.watch.changes, &self.watch.targets);
                 checkpoint::stage(pool, (fence.record, batch.id()), progress, reads, &states)?;
+                if let Some(opening) = self.opening.and_changes(votes.iter().map(|it| &it.opening))
+                {
+                    checkpoint::stage_opening(pool, (fence.record, batch.id()), &opening)?;
+                    self.opening = opening;
+                }
             }
             self.commit(pool, &batch)?;
         } else if progress.steps >= self.count {
@@ -520,6 +531,13 @@ fn for_run<T: Serialize + serde::de::DeserializeOwned>(
     from_rank_0(channel, Op::Broadcast { root: 0 }, || {
         work(Run::of_this_process(&pool, job, size)?)
     })
+}
+
+/// One rank may clear a folder for all. Afterwards every rank has run the code before the loop.
+fn share_clearings(channel: &mut Channel) -> Result<()> {
+    let own = codec::encode(&outputs::notices(channel.size));
+    let all = channel.exchange(Op::Allgather, &own)?;
+    all.values().try_for_each(|it| codec::decode(it).map(outputs::hear))
 }
 
 fn flush_files() {
