@@ -15,4 +15,4 @@ A program that survives such an error, and then fails by itself in the same step
 
 **What is left.** Through other nodes `status` still says `healthy`, since it has only the asking node's view of the links. `test_status_tells_of_a_node_that_is_cut_off_from_some` is expected to fail. No fix was tried.
 
-**Tests.** `test_a_job_leaves_a_node_whose_reads_fail[links]`, `a_job_leaves_one_node_at_most_for_failed_reads`.
+**Tests.** `test_a_job_leaves_a_node_whose_reads_fail[links]`, `test_a_failed_call_excuses_a_rank_only_in_its_own_step`, `a_job_leaves_one_node_at_most_for_failed_reads`.

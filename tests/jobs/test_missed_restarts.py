@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from pathlib import Path
 from unittest import mock
 
@@ -12,7 +13,7 @@ import pytest
 
 from history.network import isolating_command
 from jobs import cut_links
-from jobs.launching import launched, python, report
+from jobs.launching import failure, launched, python, report
 from standins import wait_until
 
 READING = """
@@ -92,6 +93,40 @@ def test_a_job_is_restarted_whose_launcher_had_not_heard_of_its_steps(start_pool
         job.finish()
     assert stand_ins.connect(1).open("counts")[:].tolist() == [4]
     assert report(stand_ins, "early")["latest_restarts"][0]["after_steps"] == 2
+
+
+@pytest.mark.parametrize(("failing", "restarts"), [(0, 1), (1, 0)], ids=["same", "later"])
+def test_a_failed_call_excuses_a_rank_only_in_its_own_step(
+    stand_ins, start_pool, tmp_path, failing, restarts
+):
+    """The call is to a second pool, so that the job's own nodes show no fault."""
+    code = """
+        def meet_a_fault():
+            other = saltpan.connect(sys.argv[1])
+            print("connected")
+            wait_for(sys.argv[2])
+            try:
+                other.list()
+            except saltpan.Unavailable:
+                print("failed")
+        for step in team.steps(2):
+            if step.number == 0 and not Path(sys.argv[2]).exists():
+                meet_a_fault()
+                sys.argv[3] == "0" or wait_for(sys.argv[2] + "-on")
+            if step.number == int(sys.argv[3]):
+                os._exit(7)
+    """
+    other, go = start_pool(3), tmp_path / "go"
+    command = ["env", "SALTPAN_RESTART_WAIT=0", *python(code), other.dir, go, failing]
+    with launched(stand_ins, 1, command, "--name", f"excused-{failing}") as job:
+        assert job.hear() == "connected"
+        other.kill(0, 1, 2)
+        go.touch()
+        assert job.hear() == "failed"
+        time.sleep(2)  # The launcher takes a complaint for one of the step in which it hears it.
+        (tmp_path / "go-on").touch()
+        assert failure(job)[0] == 7
+    assert report(stand_ins, f"excused-{failing}")["restarts"] == restarts
 
 
 @pytest.mark.waits
