@@ -6,11 +6,11 @@
 
 **Cause.** The task had asked its scheduler, and nothing that the client did later could stop it.
 
-**Fix.** The commit depends on the absence of a hidden array, its veto. The client makes that as it hears of the failure, in its event loop, and so before `compute` raises. It deletes the veto when it sends the write again, since Dask may hand the new computation the old one's running task.
+**Fix.** The commit depends on the absence of a hidden array, its veto. The client makes that as it hears of the failure, in its event loop, and so before `compute` raises. It deletes the veto when it sends the write again, since Dask may hand the new computation the old one's running task. A run that a veto refuses asks to be rescheduled. When it raised instead, 4 of 100 immediate repeats of `compute` got that error.
 
-**Tests.** `tests/datasets/test_late_appends.py`: `a_commit_that_is_on_its_way_does_not_land_once_a_cluster_has_raised`, `a_write_is_computed_again_while_*` and `a_failed_computation_does_not_refuse_*`.
+**Tests.** `tests/datasets/test_late_appends.py`: `a_commit_that_is_on_its_way_does_not_land_once_a_cluster_has_raised`, `a_write_is_computed_again_while_*`, `a_vetoed_run_*` and `a_failed_computation_does_not_refuse_*`.
 
-**Cost.** A failed `compute` makes one commit before it raises, and waits up to 10 s for a pool in trouble. Each of its delayed writes leaves an empty hidden array for a day.
+**Cost.** One lookup for each delayed write on a cluster. A failed `compute` makes one commit before it raises, and waits up to 10 s for a pool in trouble. Each of its delayed writes leaves an empty hidden array for a day.
 
 ## What is left
 

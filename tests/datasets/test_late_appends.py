@@ -162,6 +162,34 @@ def test_a_write_is_computed_again_while_its_failed_commit_is_on_its_way(
     assert values_of(pool) == written
 
 
+def test_a_vetoed_run_does_not_fail_the_computation_that_has_taken_it_over(
+    pool, monkeypatch, tmp_path
+):
+    def send_and_linger(revision, *arguments, send=Revision._send):
+        try:
+            send(revision, *arguments)
+        except saltpan.Conflict:
+            refused.touch()
+            wait_until(taken.exists, "the new computation")
+            raise
+
+    def compute_again(go):
+        go.touch()
+        wait_until(refused.exists, "the refusal")
+        future = distributed.get_client().get(later.dask, later.key, sync=False)
+        taken.touch()
+        future.result(120)
+
+    # As when the new computation begins before the client's event loop has released the old one.
+    monkeypatch.setattr(distributed.Future, "release", lambda future: None)
+    refused, taken = tmp_path / "refused", tmp_path / "taken"
+    monkeypatch.setattr(Revision, "_send", send_and_linger)
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    fail_during_the_commit(monkeypatch, tmp_path, later, dask.compute, compute_again)
+    assert pool.open("d/v")[:].tolist() == [0, 1]
+
+
 def test_a_failed_computation_does_not_refuse_a_write_that_a_future_wants(
     pool, monkeypatch, tmp_path
 ):

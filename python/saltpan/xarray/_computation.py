@@ -55,7 +55,7 @@ class _Run:
 
     @contextlib.contextmanager
     def gate(self, veto: Veto) -> Iterator[str | None]:
-        with self._committing, veto.explaining():
+        with self._committing:
             if not self._is_wanted or self._is_over() or is_released():
                 raise Unavailable(GIVEN_UP)
             yield veto.heeded
@@ -80,8 +80,10 @@ def task(veto: Veto) -> Iterator[Gate]:
     # The scheduler of a task in a main thread, or in a cluster, may be in another process.
     is_local = frame and threading.current_thread() is not threading.main_thread()
     unreported = _Run(partial(_is_over, key)) if is_local and not is_in_a_task() else _Run()
+    run = _RUNS.pop(key, unreported)
     try:
-        yield partial(_RUNS.pop(key, unreported).gate, veto)
+        with veto.heeding():
+            yield partial(run.gate, veto)
     finally:
         watch()  # A nested computation that outlasts the outer one leaves Dask with no callbacks.
 

@@ -9,15 +9,18 @@ from __future__ import annotations
 
 import contextlib
 import secrets
+import sys
 import threading
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from typing import Any
 
 from saltpan import _submitted
+from saltpan._dask import is_in_a_task
+from saltpan._failover import outliving_its_node
 from saltpan._hidden import RESUMABLE_PREFIX
 from saltpan._revision import Revision
-from saltpan.errors import AlreadyExists, Error, Refused, Unavailable
+from saltpan.errors import Conflict, Error, Unavailable
 from saltpan.pool import Pool
 
 GIVEN_UP = (
@@ -55,14 +58,24 @@ class Veto:
         return Veto, (self.pool, self._name)
 
     @contextlib.contextmanager
-    def explaining(self) -> Iterator[None]:
-        """Wraps the commit, and says why if this has refused it."""
+    def heeding(self) -> Iterator[None]:
+        """Wraps a task. If this refuses its commit, the scheduler decides whether it runs again.
+
+        A client that computes the write again at once keeps the task, so an error would fail that.
+        """
+        if self.heeded is None or not is_in_a_task():
+            yield
+            return
+        with outliving_its_node():
+            was_vetoed = self.heeded in self.pool
         try:
             yield
-        except (AlreadyExists, Refused) as error:
-            if self.heeded and self.heeded in self.pool:
+        except Conflict as error:
+            if error.name != self.heeded:
+                raise
+            if was_vetoed:  # A veto that could not be deleted must not make it run for ever.
                 raise Unavailable(GIVEN_UP) from error
-            raise
+            raise sys.modules["distributed"].Reschedule from error
 
 
 class _Graph:
