@@ -162,3 +162,78 @@ def test_files_are_not_ordered_by_one_of_several_groups(pool, tmp_path, whole):
         import_files(pool, files, "run", along="time", from_name={"time": r"ice_(\d+)-(\d+)"})
     import_files(pool, files, "run", along="time", from_name={"time": f"ice_{whole}"})
     assert pool.open("run/v")[:].tolist() == [1, 2]
+
+
+def cold_start(days, units):
+    """Like WRF's: dates as text, and minutes from the run's own start."""
+    dates = np.array([f"2000-01-{day:02}_00:00:00" for day in days], "S")
+    minutes = "time", (np.array(days) - days[0]) * 1440.0, {"units": units}
+    return xr.Dataset({"v": ("time", days), "Times": ("time", dates), "XTIME": minutes})
+
+
+@pytest.mark.parametrize("overlap", [None, "last"])
+@pytest.mark.parametrize("coordinate", [False, True], ids=["variable", "coordinate"])
+def test_a_count_from_an_event_does_not_outweigh_dates(pool, tmp_path, overlap, coordinate):
+    """USE5."""
+    runs = [[1, 2, 3], [4, 5, 6], [6 if overlap else 7, 8, 9, 10]]
+    parts = (cold_start(days, "minutes since simulation start") for days in runs)
+    files = save(tmp_path, *(it.rename(XTIME="time") if coordinate else it for it in parts))
+    import_files(pool, files, "run", along="time", overlap=overlap)
+    import_files(pool, files[:1], "grown", along="time")
+    import_files(pool, files, "grown", along="time", append=True, overlap="first")
+    for name in ("run/v", "grown/v"):
+        assert pool.open(name)[:].tolist() == sorted({day for days in runs for day in days})
+
+
+@pytest.mark.filterwarnings("ignore:.*goes backwards")
+@pytest.mark.parametrize("since", ["midnight", "00:00:00 UTC", "0000 UTC"])
+def test_hours_since_midnight_count_within_each_file(pool, tmp_path, since):
+    """USE5."""
+    files = save(tmp_path, *(run([n, n + 1], [0, 12], f"hours since {since}") for n in (0, 2)))
+    with pytest.raises(ValueError, match="no label says so"):
+        import_files(pool, files, "run", along="time", overlap="last", **BY_NAME)
+    import_files(pool, files, "run", along="time", **BY_NAME)
+    assert pool.open("run/v")[:].tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("units", ["months since 1960-01-01", "years since 1-1-1", "s since J2000"])
+def test_a_date_that_no_calendar_takes_is_still_a_date(pool, tmp_path, units):
+    files = save(tmp_path, *(run([0, 1], [0, 1], units, value) for value in (0, 2)))
+    import_files(pool, files, "run", along="time", overlap="last", **BY_NAME)
+    assert pool.open("run/v")[:].tolist() == [2, 3]
+
+
+def test_a_counter_of_longer_strides_hides_no_repeat(pool, tmp_path):
+    """USE6."""
+    parts = (with_a_counter(np.array(hours), 0) for hours in ([1, 2, 3], [3, 4]))
+    files = save(tmp_path, *(it.assign_coords(time=it.time * 24) for it in parts))
+    with pytest.raises(ValueError, match="repeats"):
+        import_files(pool, files, "run", along="time")
+    import_files(pool, files, "run", along="time", overlap="last")
+    assert pool.open("run/v")[:].tolist() == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(
+    ("texts", "is_refused"),
+    [
+        (["0.25", "0.5", "1"], True),
+        (["-20", "-10", "0"], True),
+        (["31Dec2000", "01Jan2001"], True),
+        (["0.25", "0.50", "1.00"], False),
+        (["9", "10"], False),
+        (["01-02-2001", "01-13-2001", "02-01-2001"], False),
+        (["2000-12-31_6", "2000-12-31_12", "2001-01-01_0"], False),
+    ],
+)
+def test_names_are_not_put_out_of_their_order(pool, tmp_path, texts, is_refused):
+    """USE7."""
+    files = [tmp_path / f"at_{text}.nc" for text in texts]
+    for number, path in enumerate(files):
+        xr.Dataset({"v": ("n", [number])}).to_netcdf(path)
+    how = {"along": "n", "from_name": {"n": r"/at_([^/]*)[.]nc"}}
+    if is_refused:
+        with pytest.raises(ValueError, match="not that of their numbers or dates"):
+            import_files(pool, files, "run", **how)
+    else:
+        import_files(pool, files[::-1], "run", **how)
+        assert pool.open("run/v")[:].tolist() == [*range(len(texts))]

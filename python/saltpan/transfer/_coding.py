@@ -32,6 +32,7 @@ ATTRS = (*CONVERTIBLE, *_MEANING)
 _CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
 _GREGORIAN_START_NS = 2299161 * 86400 * 10**9
 """1582-10-15. From then on, the standard calendar is the proleptic Gregorian one."""
+_DATE = re.compile(r"(?<![\d:.])(?!0000 ?(?:Z|UTC|GMT))\d{4}|\d[-/]\w+[-/]\d")
 _UNITS_NS = {
     **{"days": 86400 * 10**9, "hours": 3600 * 10**9, "minutes": 60 * 10**9, "seconds": 10**9},
     **{"milliseconds": 10**6, "microseconds": 10**3, "nanoseconds": 1},
@@ -79,8 +80,14 @@ class Coding:
 
     @property
     def is_time(self) -> bool:
-        """Whether the values count from a date."""
+        """Whether the values count from a date, or from some event."""
         return self.dtype.kind in "iuf" and " since " in str(self.attrs.get("units"))
+
+    @property
+    def has_a_date(self) -> bool:
+        """Whether they count from a date, even an odd one, and not from "midnight" or the like."""
+        since = str(self.attrs.get("units")).partition(" since ")[2]
+        return self.is_time and bool(_DATE.search(since) or self._clock)
 
     @property
     def mark(self) -> Any:

@@ -148,6 +148,11 @@ class Labels:
             return all(each is None or each.is_date for each in self.values)
         return self.coding.is_time or self.raw.dtype.kind == "M"
 
+    @property
+    def has_dates(self) -> bool:
+        """Whether they are times that mean the same in every file."""
+        return self.coding.has_a_date if self.coding.is_time else self.may_be_times
+
     def show(self, position: int) -> str:
         """One of them, for a message."""
         if self.is_text:
@@ -167,10 +172,24 @@ def identifying(files: Sequence[Mapping[str, Labels]], dim: str) -> list[str]:
         if all(each[path].may_be_times for each in files)
         and not (files[0][path].is_text and not any(any(each[path].values) for each in files))
     ]
-    # Beside times as numbers, a date as text may be when the file was written.
-    times = [path for path in times if not files[0][path].is_text] or times
-    # A coordinate that is no time may be a mere counter, which starts again in each file.
-    return [path for path in coordinates if path in times] or times + coordinates
+    dates = [path for path in times if all(each[path].has_dates for each in files)] or times
+    counts = [path for path in times if path not in dates and path not in coordinates]
+    # Beside dates as numbers, a date as text may be when the file was written.
+    dates = [path for path in dates if not files[0][path].is_text] or dates
+    # Whatever has no date may be a mere counter, which starts again in each file.
+    return [path for path in coordinates if path in dates] or dates + counts + coordinates
+
+
+def are_out_of_order(texts: Sequence[str]) -> bool:
+    """Whether these are all numbers, or all dates, and as such do not rise."""
+    if all(re.fullmatch(r"[-+]?[0-9]+(\.[0-9]+)?", each) for each in texts):
+        readings = [[*map(Fraction, texts)]]
+    else:
+        dates = [it for it in map(_text_label, texts) if it and it.is_date]
+        if len(dates) < len(texts):
+            return False
+        readings = [[Fraction(it.key) for it in dates], [Fraction(it.swapped_key) for it in dates]]
+    return all(each != sorted(each) for each in readings)
 
 
 def tell_steps_apart(labels: Mapping[str, Labels], dim: str) -> bool:

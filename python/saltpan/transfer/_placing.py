@@ -114,7 +114,7 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
         if dim in rules.from_name and any(dim in it.sizes and not it.is_stored for it in placed):
             named = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
         has_labels = bool(paths) and (
-            not named or all(each.labels[dim][paths[0]].may_be_times for each in placed)
+            not named or all(each.labels[dim][paths[0]].has_dates for each in placed)
         )
         may_count_on = False
         if paths and named and dim == lead and not has_labels:
@@ -194,7 +194,7 @@ def _identifying(sources: Sequence[Summary], dim: str) -> list[str]:
     *times, last = paths
     counters = {each.labels[dim][last] for each in sources if not each.is_stored}
     is_counter = _start_alike(sources, dim, last) and all(
-        it.is_numeric and not it.may_be_times and (np.diff(it.raw) == 1).all() for it in counters
+        it.is_numeric and not it.has_dates and (it.raw[1:] > it.raw[:-1]).all() for it in counters
     )
     columns = {tuple(each.labels[dim][path] for path in times) for each in sources}
     steps = (_ranking.of_steps([each])[0] for each in columns)
@@ -209,7 +209,8 @@ def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bo
     Each then starts and ends later than the one before. Any other counts within each file.
     """
     labels = [each.labels[dim][path] for each in sources]
-    is_elapsed = _cf.is_duration(str(labels[0].coding.attrs.get("units")))
+    coding = labels[0].coding
+    is_elapsed = coding.is_time or _cf.is_duration(str(coding.attrs.get("units")))
     if not (all(it.is_numeric for it in labels) and (is_series or is_elapsed)):
         return False
     spans = [it.numbers.real[[0, -1]] for it in labels if len(it.raw)]
@@ -424,6 +425,13 @@ def _by_names(
                     f"{dim!r}, but their lengths are {length} and {size}; correct `--from-name`"
                 )
     order = sorted(sizes, key=lambda key: re.sub(r"\d+", lambda it: it[0].zfill(20), str(key)))
+    if _labels.are_out_of_order([*map(str, order)]):
+        raise ValueError(
+            f"by their runs of digits, the names along {dim!r} come in the order "
+            f"{', '.join(map(str, order[:4]))}{' and so on' * (len(order) > 4)}, which is not that "
+            "of their numbers or dates; leave out `--from-name` and give the files in their order, "
+            "or rename them"
+        )
     *starts, total = accumulate((sizes[key][0] for key in order), initial=0)
     by_key = dict(zip(order, starts, strict=True))
     places = {number: by_key[key] for number, key in keys.items()}
