@@ -1,5 +1,6 @@
 """A job is carried on only in the arrays that have its committed steps."""
 
+import os
 import sys
 
 import pytest
@@ -35,6 +36,23 @@ def test_a_job_is_not_carried_on_over_restored_arrays(start_pool, tmp_path, sour
     again = stand_ins.command(*job, check=False)
     ending = again.returncode, "has been restored" in again.stderr, pool.open("rod/u")[0]
     assert ending == ((0, False, 130) if source == "control" else (1, True, 100))
+
+
+@pytest.mark.open_bug("OPR2")
+@pytest.mark.parametrize("record", ["old", "control"])
+def test_a_job_of_an_old_release_is_not_carried_on_in_a_new_array(
+    stand_ins, pool, tmp_path, record
+):
+    pool.create("rod/u", 4)
+    name, program = "began-" + record, [sys.executable, "-c", JOB, tmp_path / "once"]
+    job = ["run", "--ranks", 1, "--name", name, "--", *program]
+    stand_ins.command(*job, check=False)
+    if record == "old":
+        # 0.3.0 did not note which arrays steps wrote. This is the length of the part that has them.
+        pool.open(f".jobs-{os.geteuid()}/{name}")[32:40] = 0
+    pool.delete("rod/u")
+    pool.create("rod/u", 4)
+    assert "has been restored" in stand_ins.command(*job, check=False).stderr
 
 
 RENEWING = """
