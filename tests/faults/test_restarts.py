@@ -297,6 +297,33 @@ def test_children_forked_before_and_during_a_restart_have_their_spills(five):
     assert program.finish().split() == ["0", "0"]
 
 
+def test_a_child_that_first_runs_after_its_node_has_stopped_has_its_spills(five):
+    code = """
+    import signal
+    children = []
+    for _ in range(4):
+        if (pid := os.fork()) == 0:
+            check(); os._exit(0)
+        os.kill(pid, signal.SIGSTOP)  # Nearly always, it has not yet taken over its views.
+        children.append(pid)
+    print("forked"); input()
+    for pid in children:
+        os.kill(pid, signal.SIGCONT)
+    print("continued")
+    print([os.waitpid(pid, 0)[1] for pid in children])
+    """
+    program = five.start(NODE, _SPILLER + code)
+    program.hear()
+    program.tell()
+    program.hear()
+    five.stop(NODE)
+    program.tell()
+    program.hear()
+    time.sleep(0.3)
+    five.up()
+    assert program.finish() == "[0, 0, 0, 0]"
+
+
 @pytest.mark.parametrize("how", ["clean", "crash"])
 def test_a_batch_outlives_a_restart_of_its_openers_node(five, how):
     opener, other = five.connect(NODE), five.connect(0)

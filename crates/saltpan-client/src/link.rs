@@ -104,6 +104,12 @@ impl Drop for OwnedLink {
 impl Link {
     /// Takes over a connection on which the node has said welcome.
     pub(crate) fn open(socket: Arc<Path>, greeted: wire::Greeted) -> Result<Arc<Self>> {
+        let link = Self::unserved(socket, greeted)?;
+        link.start_serving().map(|()| link)
+    }
+
+    /// Likewise, but nothing is read from it, not even its end, before [`Self::start_serving`].
+    pub(crate) fn unserved(socket: Arc<Path>, greeted: wire::Greeted) -> Result<Arc<Self>> {
         let Reply::Welcome { pool, node, memory_bytes, allowance } = greeted.welcome else {
             return Err(unexpected(&greeted.welcome));
         };
@@ -116,12 +122,17 @@ impl Link {
         };
         let memory = Memory::new([adopt(cache)?, adopt(workspace)?], memory_bytes, allowance)?;
         let peer = Peer { socket, pool, memory_bytes, restart_wait: restart_wait::configured()? };
-        let link = Self::start(greeted.socket, greeted.inbox, node, peer, memory)?;
-        link.tell(&crate::identity::message());
-        Ok(link)
+        Self::new(greeted.socket, greeted.inbox, node, peer, memory)
     }
 
-    fn start(
+    pub(crate) fn start_serving(self: &Arc<Self>) -> Result<()> {
+        let served = Arc::clone(self);
+        crate::descriptor::spawn_with("saltpan-link", &self.descriptors(), move || served.serve())?;
+        self.tell(&crate::identity::message());
+        Ok(())
+    }
+
+    fn new(
         socket: PrivateFd,
         inbox: Inbox,
         node: NodeId,
@@ -140,7 +151,7 @@ impl Link {
             closing: false,
             watched,
         };
-        let link = Arc::new(Self {
+        Ok(Arc::new(Self {
             node,
             peer,
             memory,
@@ -154,10 +165,7 @@ impl Link {
             stalled_us: AtomicU64::new(0),
             broken: OnceLock::new(),
             renewables: Mutex::default(),
-        });
-        let served = Arc::clone(&link);
-        crate::descriptor::spawn_with("saltpan-link", &link.descriptors(), move || served.serve())?;
-        Ok(link)
+        }))
     }
 
     /// What a thread needs to use it, and its shared memory.

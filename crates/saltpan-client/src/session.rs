@@ -21,12 +21,17 @@ pub(crate) struct Session {
 impl Session {
     pub(crate) fn connect(socket: &Path, wait_limit: WaitLimit) -> Result<Arc<Self>> {
         let greeted = wire::greet(socket, wait_limit.at_most(wire::GREETING_LIMIT))?;
-        Self::start(socket.into(), greeted)
+        let link = Link::open(socket.into(), greeted)?;
+        Ok(Arc::new(Self { link, stalls: Arc::default(), pager: Mutex::default() }))
     }
 
-    pub(crate) fn start(socket: Arc<Path>, greeted: wire::Greeted) -> Result<Arc<Self>> {
-        let link = Link::open(socket, greeted)?;
-        Ok(Arc::new(Self { link, stalls: Arc::default(), pager: Mutex::default() }))
+    /// For a forked child, whose node may have stopped since the fork. The pager starts before the link
+    /// can learn that, and so claims the child's views when the node is back.
+    pub(crate) fn inherit(socket: Arc<Path>, greeted: wire::Greeted) -> Result<Arc<Self>> {
+        let (link, stalls) = (Link::unserved(socket, greeted)?, Arc::default());
+        let pager = Pager::start(&link, &stalls)?;
+        link.start_serving()?;
+        Ok(Arc::new(Self { link, stalls, pager: Mutex::new(Some(pager)) }))
     }
 
     /// Whether it is fit for new calls: the node is there, and the program has not closed it.

@@ -206,7 +206,7 @@ impl Inheritance for Snapshots {
         let socket = Arc::clone(&self.parent.link.peer.socket);
         // Its locks may be held by threads that the child does not have.
         std::mem::forget(self.parent);
-        let session = Session::start(socket, self.connection);
+        let session = Session::inherit(socket, self.connection);
         let wait_limit = WaitLimit::until(running_time() + FORK_LIMIT);
         for (nth, (view, id)) in self.views.iter().enumerate() {
             let opened = session.clone().and_then(|session| {
