@@ -100,3 +100,15 @@ def test_a_scalar_string_is_not_read_beside_a_handle_that_writes(pool, tmp_path)
             import_dataset(pool, tmp_path / "in.nc", "run")
         import_dataset(pool, tmp_path / "in.nc", "run", drop=["name"])
     assert pool.open("run/v")[:].tolist() == ["a", "bc"]
+
+
+@pytest.mark.filterwarnings("ignore:.*does not have a Zarr V3 specification")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_a_scalar_of_bytes_from_zarr_is_exported_to_netcdf(pool, tmp_path, zarr_format):
+    """USE8."""
+    xr.Dataset({"basin": np.bytes_(b"atlantic")}).to_zarr(
+        tmp_path / "in.zarr", zarr_format=zarr_format
+    )
+    import_dataset(pool, tmp_path / "in.zarr", "run")
+    export_dataset(pool, "run", tmp_path / "out.nc")
+    assert xr.load_dataset(tmp_path / "out.nc").basin.item() == b"atlantic"

@@ -88,7 +88,7 @@ def _create(file: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     chunks = chunks and [max(1, min(pair)) for pair in zip(chunks, variable.shape, strict=True)]
     if variable.dtype.kind == "S" and (width := variable.dtype.itemsize) > 1:
         # Bytes lie along one more dimension, as xarray writes them.
-        dims, chunks = (*dims, f"string{width}"), chunks and [*chunks, width]
+        dims, chunks = (*dims, f"string{width}"), [*chunks, width] if chunks else None
         while len(group.dimensions.get(dims[-1], range(width))) != width:
             dims = (*dims[:-1], f"{dims[-1]}_")
         if dims[-1] not in group.dimensions:
