@@ -395,7 +395,7 @@ def test_an_array_that_a_colleague_creates_in_another_group_is_a_variable(be):
 
 
 def test_an_operator_backs_up_a_users_template_by_its_datasets_name(be, tmp_path, monkeypatch):
-    monkeypatch.setattr(_fair_backup, "_UNWRITTEN_BYTES", 1000)
+    monkeypatch.setattr(_fair_backup, "UNWRITTEN_BYTES", 1000)
     with be(OWNER) as pool:
         pool.create("d/time", 4)[:] = 1
         pool.create("d/temp", 10_000)[0] = 1
