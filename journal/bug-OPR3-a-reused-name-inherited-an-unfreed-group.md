@@ -14,3 +14,4 @@
 
 **What is left.** The leader goes by what it has applied. So a second program's change slips through if it arrives between the deletion's arrival and its commit.
 That is the open bug OPS25, and `directory::a_name_that_is_taken_as_its_tree_is_deleted_inherits_nothing` is expected to fail.
+The arrays also count against their quota until they are freed. That is OPS26, with a test in `groups/test_unfreed_groups.py`. A commit is judged as it is applied, so the leader would have to hold back all of that user's.

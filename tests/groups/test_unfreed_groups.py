@@ -1,10 +1,12 @@
 """A large group is freed over many entries. What takes its names meanwhile is no heir (OPR3)."""
 
+import os
+
 import pytest
 
 import saltpan
 from saltpan._revision import Revision
-from standins import wait_until
+from standins import noise, wait_until
 
 ARRAYS, LAST = 20_000, "latest/9999"  # Names are freed in their sorted order.
 
@@ -49,3 +51,15 @@ def test_closing_an_array_closes_only_what_it_has_replaced(start_pool, second_us
     """
     is_closed = "closed" in stand_ins.run(0, code, uid=second_user)
     assert is_closed == (case == "replaced and moved on")
+
+
+@pytest.mark.open_bug("OPS26", raises=saltpan.NoSpace, shows="often")
+def test_the_quota_of_a_large_group_is_free_once_it_is_deleted(start_pool):
+    stand_ins = start_pool(1, memory="1GiB")
+    pool, values = stand_ins.connect(), noise(0, 4 << 20)
+    _fill(pool, "latest")
+    pool.create("latest/z", len(values), "u1")[:] = values
+    other = pool.create("other", len(values), "u1")
+    stand_ins.command("quota", os.geteuid(), "6MiB")
+    pool.delete("latest", recursive=True)
+    other[:] = values

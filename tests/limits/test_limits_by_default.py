@@ -1,5 +1,6 @@
 """Quotas and shares hold with the default settings, and while a node is paused."""
 
+import shutil
 import signal
 import subprocess
 import time
@@ -8,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+import saltpan
 import standins
 
 SWEEPS = """
@@ -130,3 +132,14 @@ def test_one_user_leaves_flash_for_the_next_in_a_pool_that_has_grown(small_disk:
         stand_ins.run(0, FILL, uid=60001)
         stand_ins.run(1, 'pool.create("small", 3)[:] = 1', uid=60002)
         assert stand_ins.connect().open("small")[:].tolist() == [1] * 3
+
+
+@pytest.mark.open_bug("OPR4", shows="often")
+def test_status_says_that_other_files_have_filled_the_drives(small_disk: None, public_dir) -> None:
+    with standins.running(1) as stand_ins:
+        stand_ins.wait_for_health()
+        length = shutil.disk_usage(public_dir / "d").free - 20_000_000
+        subprocess.run(["fallocate", "--length", str(length), public_dir / "d/other"], check=True)
+        with pytest.raises(saltpan.NoSpace):
+            stand_ins.connect().create("a", 64 << 20, "u1")[:] = standins.noise(0, 64 << 20)
+        assert stand_ins.status()["problems"]

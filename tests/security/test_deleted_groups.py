@@ -4,7 +4,7 @@ import pytest
 
 import saltpan
 from security.test_strangers import be  # noqa: F401
-from security.users import ALICE, BOB, CAROL, acting
+from security.users import ALICE, BOB, CAROL, OCEAN, acting
 
 
 @pytest.mark.usefixtures("be")
@@ -55,3 +55,20 @@ def test_a_backup_of_a_snapshot_has_the_groups_present_owners(
     groups = ["run", "run/deep"] + ["run/notes"] * (name != "run/deep/u")
     owners = {pool.open("run/deep/u").owner, *(pool.open_group(it).owner for it in groups)}
     assert owners == {ALICE if case == "control" else BOB}
+
+
+@pytest.mark.usefixtures("be")
+@pytest.mark.parametrize(("gift", "owner"), [(CAROL, 0), (BOB, ALICE)], ids=["given", "control"])
+def test_a_group_of_a_colleagues_arrays_is_not_restored_to_its_former_owner(
+    stand_ins, pool, gift, owner
+):
+    """OPR1."""
+    with acting(stand_ins, ALICE) as alice:
+        alice.create_group("run", mode=0o775).chown(None, OCEAN)
+    with acting(stand_ins, BOB) as bob:
+        bob.create("run/v", 3)[:] = 7
+    pool.create_snapshot("nightly")
+    stand_ins.command("chown", "-R", gift, "run/v" if gift == BOB else "run")
+    pool.delete("run", recursive=True)
+    stand_ins.command("restore", "--snapshot", "nightly")
+    assert (pool.open_group("run").owner, pool.open("run/v").owner) == (owner, gift)

@@ -17,6 +17,7 @@ from saltpan.housekeeping._records import (
     Access,
     Live,
     Saved,
+    SavedArray,
     SavedGroup,
     Source,
     ancestors_of,
@@ -25,14 +26,14 @@ from saltpan.housekeeping._records import (
 from saltpan.pool import Pool
 
 _Node = TypeVar("_Node", bound=Saved)
-_SEARCH = 0o111
+_SEARCH, _OTHERS_READ = 0o111, 0o004
 _OWNERS_BITS = STICKY | 0o700
 
 
 def accesses(
-    pool: Pool, source: Source, wanted: Mapping[str, Saved], live: Live
+    pool: Pool, source: Source, wanted: Mapping[str, Saved], live: Live, *, is_beside: bool
 ) -> dict[str, Access]:
-    """What each copy gets, by its new name."""
+    """What each copy gets, by its new name. With `is_beside`, that is another than it had."""
     is_operator = _access.is_operator(pool)
 
     @cache
@@ -51,6 +52,11 @@ def accesses(
         most = _most(
             saved, replaced, guards, is_in_pool=source.is_in_pool, is_trusted=source.is_trusted
         )
+        if is_beside and isinstance(saved, SavedArray) and most.owner != saved.owner:
+            # A backup's version may be gone from the pool, and with it what guarded that.
+            every = guards if source.is_in_pool else [*guards, Access.of(saved)]
+            if not all(it.owner == most.owner or it.mode & _OTHERS_READ for it in every):
+                most = most._replace(owner=os.geteuid())
         found[name] = most if is_operator else own(most, isinstance(saved, SavedGroup))
     return found
 
@@ -72,7 +78,8 @@ def _heirs(source: Source, deleted: Mapping[str, SavedGroup]) -> dict[str, int]:
 
     The pool forgets a deleted group, but not the arrays that a snapshot has. A group's owner can
     replace those, so one who has given up all of theirs does not get it back. It goes to the owner
-    of all that is in it, or if others may have a part in it, to the caller.
+    of all that is in it, or if others may have a part in it, to the caller. So does one that held
+    only other users' arrays, if all of those have changed hands.
     """
     inside: list[Saved] = [
         it for at, it in source.arrays.items() if not deleted.keys().isdisjoint(ancestors_of(at))
@@ -88,6 +95,8 @@ def _heirs(source: Source, deleted: Mapping[str, SavedGroup]) -> dict[str, int]:
         if group.owner in then[name] - now[name]:
             is_ones = len(now[name]) == 1 and name in source.groups and not group.mode & STICKY
             heirs[name] = min(now[name]) if is_ones else os.geteuid()
+        elif then[name] and now[name].isdisjoint({group.owner, *then[name]}):
+            heirs[name] = os.geteuid()
         elif not then[name] and parent in heirs and deleted[parent].owner == group.owner:
             heirs[name] = heirs[parent]
     return heirs

@@ -132,7 +132,7 @@ class Restore:
         for name in self._homes_of_changes(live) if self._caller else ():
             _access.check_may_add(pool, live.groups[name])
         records = self._rule.settle(self._whole, live, wanted)
-        accesses = _copy_rights.accesses(pool, self._source, wanted, live)
+        accesses = _copy_rights.accesses(pool, self._source, wanted, live, is_beside=bool(self._to))
         coordinates = _labels.Relabelling(pool, self._source, live, wanted, accesses).check()
 
         def may_swap(name: str) -> bool:
