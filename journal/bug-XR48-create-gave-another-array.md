@@ -10,6 +10,6 @@
 
 **Tests.** `tests/groups/test_catalog.py`: `create_gives_no_array_that_has_replaced_its_own`.
 
-**Cost.** None. The protocol's number stays: the answer is a variant that earlier programs decode and ignore. Through an earlier node there is no check.
+**Cost.** A new reply, and so a new number for the protocol between programs and nodes.
 
 `create_group` still opens by name. A group has no bytes, and names under it are looked up anew at each call.

@@ -12,8 +12,8 @@ import pytest
 
 from standins import COMMAND
 
-# A frame with the call Hello { protocol: 8 }.
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 8])
+# A frame with the call Hello { protocol: 9 }.
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 9])
 
 
 def refusal(*args, env=None):
@@ -169,6 +169,15 @@ def garbage(chance):
         # Small numbers make well-formed calls with senseless arguments.
         body = bytes(chance.choices([0, 0, 1, 1, 2, 255, *range(20)], k=chance.randrange(1, 12)))
         yield struct.pack("<I", len(body)) + body
+
+
+def test_a_library_of_the_last_protocol_is_turned_away(unharmed):
+    """OPR8."""
+    with socket.socket(socket.AF_UNIX) as program:
+        program.settimeout(30)
+        program.connect(str(unharmed.dir / "run/node-1.sock"))
+        program.sendall(HELLO[:-1] + bytes([8]))
+        assert b"the program speaks protocol 8" in program.recv(4096)
 
 
 @pytest.mark.parametrize("door", ["peers", "programs", "programs after hello"])

@@ -17,13 +17,17 @@ impl Pool {
     /// In a job, an array that exists as asked is opened.
     pub fn create(&self, spec: ArraySpec, mode: impl Into<Option<u16>>) -> Result<ArrayInfo> {
         let edit = Edit::CreateArray { spec: spec.clone(), mode: mode.into() };
-        let open = |reply| match (reply, self.open(&spec.name)?) {
-            (Reply::Array(made), found) if made.id != found.id => Err(Error::NotFound(format!(
-                "array {:?} was made, and at once replaced by another; open that one, or choose \
-                 another name",
-                spec.name
-            ))),
-            (_, found) => Ok(found),
+        let open = |reply| {
+            let id = unpack!(reply, Reply::Created(id) => id)?;
+            let found = self.open(&spec.name)?;
+            if found.id != id {
+                return Err(Error::NotFound(format!(
+                    "array {:?} was made, and at once replaced by another; open that one, or choose \
+                     another name",
+                    spec.name
+                )));
+            }
+            Ok(found)
         };
         match self.make(edit, open) {
             Err(taken @ Error::AlreadyExists(_)) if guard::is_job() => self

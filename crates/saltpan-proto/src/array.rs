@@ -361,15 +361,13 @@ impl From<Edit> for CatalogChange {
 }
 
 impl CatalogChange {
-    /// The name of the array that it makes, if that is its only edit.
-    pub fn created_array(&self) -> Option<&str> {
+    /// Whether its only edit is to make an array.
+    pub fn only_creates_an_array(&self) -> bool {
         match self {
-            Self::Create { spec, .. } => Some(&spec.name),
-            Self::Revise { revision, .. } => match &revision.edits[..] {
-                [Edit::CreateArray { spec, .. }] => Some(&spec.name),
-                _ => None,
-            },
-            _ => None,
+            Self::Revise { revision, .. } => {
+                matches!(revision.edits[..], [Edit::CreateArray { .. }])
+            }
+            other => matches!(other, Self::Create { .. }),
         }
     }
 

@@ -25,13 +25,13 @@ use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::team::{TeamCall, TeamReply};
 use crate::{
-    Access, ArrayId, ArrayInfo, ArrayListing, ArraySpec, BLOCK_BYTES, CatalogChange, Committed,
-    Declared, Doubt, Error, Expected, GroupInfo, Index, NodeId, Opened, Outcome, Page, PinnedArray,
-    PoolId, Result, Revision, Selection, SnapshotSummary, TreePage, TxnId, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
+    Doubt, Error, Expected, GroupInfo, Index, NodeId, Opened, Outcome, Page, PinnedArray, PoolId,
+    Result, Revision, Selection, SnapshotSummary, TreePage, TxnId, Version,
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 8;
+pub const PROTOCOL: u32 = 9;
 /// The most arrays in one [`Call::Accesses`].
 pub const MAX_ACCESSES: usize = 1024;
 /// The most arrays in one [`Call::PinArrays`].
@@ -186,7 +186,7 @@ pub enum Call {
     /// The first message. Answers `Welcome`.
     Hello { protocol: u32 },
     /// Makes the change that a `Ticket` of this connection was drawn for, if all is as `expected`. Answers `Done`,
-    /// or [`Reply::created`] if it only makes an array. Earlier nodes of this protocol answer `Done` then too.
+    /// or `Created` if it only makes an array.
     Catalog { ticket: TxnId, change: CatalogChange, expected: Vec<Expected> },
     /// Answers `Array`.
     Array { name: String },
@@ -441,14 +441,6 @@ pub enum Reply {
     InService {
         for_ms: u64,
     },
-}
-
-impl Reply {
-    /// An `Array` that gives only the id and the name of a new one. Earlier programs could not decode a
-    /// variant of its own.
-    pub fn created(id: ArrayId, name: &str) -> Self {
-        let (spec, access) =
-            (ArraySpec::of_bytes(name, &[]), Access { owner: 0, group: 0, mode: 0 });
-        Self::Array(ArrayInfo { id, spec, access, written_bytes: 0, modified_s: 0, position: 0 })
-    }
+    /// The id of the array that a change has made.
+    Created(ArrayId),
 }

@@ -164,10 +164,10 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         }
         Call::Catalog { ticket, change, expected } => {
             let (ticket, deleted) = (session.tickets.take(ticket)?, session.passing.note(&change));
-            let created = change.created_array().map(str::to_owned);
+            let is_creation = change.only_creates_an_array();
             let done = engine.redeem(ticket, change, expected).await;
             deleted.iter().for_each(|name| session.passing.forget(name));
-            done.map(|id| created.map_or(Reply::Done, |name| Reply::created(id, &name)))
+            done.map(|id| if is_creation { Reply::Created(id) } else { Reply::Done })
         }
         Call::Array { name } => engine.array(&name).await.map(Reply::Array),
         Call::Group { name } => engine.group(&name).await.map(Reply::Group),
