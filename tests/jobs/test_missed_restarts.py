@@ -13,7 +13,7 @@ import pytest
 
 from history.network import isolating_command
 from jobs import cut_links
-from jobs.launching import failure, launched, python, report
+from jobs.launching import failure, launched, python, report, wait_until_gone
 from standins import wait_until
 
 READING = """
@@ -127,6 +127,26 @@ def test_a_failed_call_excuses_a_rank_only_in_its_own_step(
         (tmp_path / "go-on").touch()
         assert failure(job)[0] == 7
     assert report(stand_ins, f"excused-{failing}")["restarts"] == restarts
+
+
+@pytest.mark.waits
+def test_a_job_is_restarted_if_its_ranks_gave_up_on_a_frozen_pool(start_pool, tmp_path):
+    code = """
+        for step in team.steps(3):
+            if step.number == 1 and not Path(sys.argv[1]).exists():
+                print(os.getpid())
+                wait_for(sys.argv[1])
+            team.barrier()
+    """
+    stand_ins = start_pool(3)
+    with launched(stand_ins, 2, [*python(code), tmp_path / "go"], "--name", "frozen") as job:
+        pids = [int(job.hear()), int(job.hear())]
+        stand_ins.signal(signal.SIGSTOP, 0, 1, 2)
+        (tmp_path / "go").touch()
+        wait_until_gone(pids)
+        stand_ins.signal(signal.SIGCONT, 0, 1, 2)
+        job.finish()
+    assert report(stand_ins, "frozen")["steps"] == 3
 
 
 @pytest.mark.waits

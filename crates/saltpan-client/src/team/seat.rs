@@ -9,6 +9,7 @@ use std::time::Duration;
 use saltpan_proto::local::{Call, Reply};
 use saltpan_proto::team::{ABSENCE_LIMIT, Break, Limits, Note, TeamCall, TeamReply, TeamSpec};
 
+use super::complaints::Complaint;
 use super::table::Table;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Renewable;
@@ -111,6 +112,8 @@ fn ask(session: &Session, call: TeamCall) -> Result<Option<TeamReply>> {
             Ok(Some(reply)) => return unpack!(reply?, Reply::Team(reply) => Some(reply)),
             Ok(None) => (heard, has_pinged) = (running_time(), false),
             Err(_) if running_time() > heard + SILENCE_LIMIT => {
+                // If the whole pool is frozen no lease ends, and only this rank knows why it fails.
+                Complaint::Call.make();
                 return Err(Break::NodeLost(link.node).into());
             }
             Err(_) => drop(interruption.next_sleep()?),
