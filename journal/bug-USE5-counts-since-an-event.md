@@ -8,6 +8,8 @@
 
 **Fix.** Units name a date only if a calendar takes it, or it looks like one. Any other count is treated like plain minutes: beside dates it is a counter, and beside `--from-name` it has no date. If it does not start again in each file, two steps are one only if both it and their dates are equal.
 
+[Its first version](bug-ARR1-counts-and-dates-of-writing.md) was too wide.
+
 **Tests.** `tests/transfer/test_restart_labels.py`: `a_count_from_an_event_*`, `hours_since_midnight_*` and `a_date_that_no_calendar_takes_*`.
 
 **Cost.** None.

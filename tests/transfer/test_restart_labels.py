@@ -1,5 +1,7 @@
 """A step that a restart repeats is stored once, however its files label it (XR30 to XR32)."""
 
+import contextlib
+
 import numpy as np
 import pytest
 import xarray as xr
@@ -221,6 +223,9 @@ def test_a_counter_of_longer_strides_hides_no_repeat(pool, tmp_path):
         (["31Dec2000", "01Jan2001"], True),
         (["0.25", "0.50", "1.00"], False),
         (["9", "10"], False),
+        (["2001010100+03", "2001010100+06"], False),
+        (["20010101_096", "20010101_102"], False),
+        (["01Jan2001_096", "01Jan2001_102"], False),
         (["01-02-2001", "01-13-2001", "02-01-2001"], False),
         (["2000-12-31_6", "2000-12-31_12", "2001-01-01_0"], False),
     ],
@@ -237,3 +242,73 @@ def test_names_are_not_put_out_of_their_order(pool, tmp_path, texts, is_refused)
     else:
         import_files(pool, files[::-1], "run", **how)
         assert pool.open("run/v")[:].tolist() == [*range(len(texts))]
+
+
+@pytest.mark.parametrize("as_text", [True, False], ids=["text", "numbers"])
+def test_the_date_of_writing_does_not_outweigh_a_count(pool, tmp_path, as_text):
+    """ARR1."""
+
+    def written(steps, value):
+        dates = np.datetime64(f"2026-03-0{value}T10:00") + np.array(steps)
+        part = run([0] * 3, steps, "seconds since start of simulation", value)
+        return part.assign(written=("time", dates.astype(str) if as_text else dates))
+
+    files = save(tmp_path, written([0, 1, 2], 1), written([2, 3, 4], 2), written([0, 1, 2], 3))
+    import_files(pool, files[:2], "run", along="time", overlap="last")
+    assert pool.open("run/v")[:].tolist() == [1, 1, 2, 2, 2]
+    import_files(pool, files[2:], "run", along="time", overlap="last", append=True)
+    assert pool.open("run/v")[:].tolist() == [3, 3, 3, 2, 2]
+
+
+def test_cold_starts_of_one_step_a_file_share_their_dates(pool, tmp_path):
+    """ARR2."""
+    runs = (cold_start(days, "minutes since simulation start") for days in ([1, 2, 3], [3, 4, 5]))
+    files = save(tmp_path, *(each.isel(time=[step]) for each in runs for step in range(3)))
+    with pytest.raises(ValueError, match="repeats"):
+        import_files(pool, files, "run", along="time")
+    import_files(pool, files, "run", along="time", overlap="last")
+    assert pool.open("run/v")[:].tolist() == [1, 2, 3, 4, 5]
+
+
+@pytest.mark.filterwarnings("ignore:.*goes backwards")
+def test_named_appends_go_by_a_count_from_an_event_unless_it_starts_again(pool, tmp_path):
+    """ARR4."""
+    parts = (run(it, it, "seconds since start") for it in np.arange(9).reshape(3, 3))
+    files, how = save(tmp_path, *parts), {"along": "time"} | BY_NAME
+    import_files(pool, files[:2], "run", **how)
+    import_files(pool, files, "run", append=True, overlap="first", **how)
+    assert pool.open("run/v")[:].tolist() == [*range(9)]
+    (tmp_path / "days").mkdir()
+    days = save(
+        tmp_path / "days", *(run([n, n + 1], [0, 12], "h since midnight") for n in (0, 2, 4))
+    )
+    import_files(pool, days[:1], "days", **how)
+    for day in days[1:]:
+        with pytest.raises(ValueError, match="no label says so"):
+            import_files(pool, [day], "days", append=True, overlap="first", **how)
+        import_files(pool, [day], "days", append=True, **how)
+    assert pool.open("days/v")[:].tolist() == [*range(6)]
+
+
+@pytest.mark.open_bug("ARR4")
+@pytest.mark.filterwarnings("ignore:.*goes backwards")
+@pytest.mark.parametrize("units", ["seconds", "seconds since start"], ids=["plain", "control"])
+def test_a_restart_that_ends_where_its_run_did_is_not_stored_twice(pool, tmp_path, units):
+    files = save(
+        tmp_path, *(run(it, it, units, value) for it, value in (([0, 1, 2, 3], 0), ([2, 3], 9)))
+    )
+    import_files(pool, files[:1], "run", along="time", **BY_NAME)
+    with contextlib.suppress(ValueError):
+        import_files(pool, [files[1]], "run", along="time", append=True, **BY_NAME)
+    assert pool.open("run/time")[:].tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.open_bug("ARR3")
+@pytest.mark.parametrize("texts", [("Jan", "Feb"), ("01", "02")], ids=["months", "control"])
+def test_the_names_of_months_are_not_sorted_as_text(pool, tmp_path, texts):
+    files = [tmp_path / f"at_{text}.nc" for text in texts]
+    for number, path in enumerate(files):
+        xr.Dataset({"v": ("n", [number])}).to_netcdf(path)
+    with contextlib.suppress(ValueError):
+        import_files(pool, files, "run", along="n", from_name={"n": r"/at_([^/]*)[.]nc"})
+    assert "run/v" not in pool or pool.open("run/v")[:].tolist() == [0, 1]

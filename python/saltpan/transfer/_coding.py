@@ -32,7 +32,7 @@ ATTRS = (*CONVERTIBLE, *_MEANING)
 _CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
 _GREGORIAN_START_NS = 2299161 * 86400 * 10**9
 """1582-10-15. From then on, the standard calendar is the proleptic Gregorian one."""
-_DATE = re.compile(r"(?<![\d:.])(?!0000 ?(?:Z|UTC|GMT))\d{4}|\d[-/]\w+[-/]\d")
+_DATE = re.compile(r"(?<![\d:.])(?!0000 ?(?:Z|UTC|GMT))\d{4}|\d[-/.]\w+[-/.]\d")
 _UNITS_NS = {
     **{"days": 86400 * 10**9, "hours": 3600 * 10**9, "minutes": 60 * 10**9, "seconds": 10**9},
     **{"milliseconds": 10**6, "microseconds": 10**3, "nanoseconds": 1},
@@ -88,6 +88,12 @@ class Coding:
         """Whether they count from a date, even an odd one, and not from "midnight" or the like."""
         since = str(self.attrs.get("units")).partition(" since ")[2]
         return self.is_time and bool(_DATE.search(since) or self._clock)
+
+    @property
+    def unit_ns(self) -> int | None:
+        """The length of a time's unit, if that is the same in every calendar."""
+        unit = str(self.attrs.get("units")).partition(" since ")[0]
+        return _UNITS_NS.get(unit.strip().lower().rstrip("s") + "s")
 
     @property
     def mark(self) -> Any:
@@ -284,7 +290,7 @@ class Coding:
         import cftime
 
         unit, _, since = self.attrs["units"].partition(" since ")
-        unit_ns = _UNITS_NS.get(unit.strip().lower().rstrip("s") + "s")
+        unit_ns = self.unit_ns
         try:
             since = _spelt_out(since)
             units = f"{'days' if unit_ns else unit} since {since}"

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from datetime import date, timedelta
 from fractions import Fraction
 from functools import cached_property
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,6 +18,8 @@ from saltpan.transfer._coding import Coding
 from saltpan.transfer._copying import read_tile
 
 _BLOCK_STEPS = 1 << 14
+_PACE_STEPS = 16
+_YEAR_LAST = re.compile(r"\d\d?(?:[-/.]\d\d?[-/.]|[- ]?[A-Za-z]{3}[- ]?)\d{4}")
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _CLOCK = (
     r"(?:[ T_:]*(?P<hour>\d\d?)(?:[:.]|-(?=\d\d-))?(?P<minute>\d\d)?"
@@ -172,20 +175,54 @@ def identifying(files: Sequence[Mapping[str, Labels]], dim: str) -> list[str]:
         if all(each[path].may_be_times for each in files)
         and not (files[0][path].is_text and not any(any(each[path].values) for each in files))
     ]
-    dates = [path for path in times if all(each[path].has_dates for each in files)] or times
-    counts = [path for path in times if path not in dates and path not in coordinates]
-    # Beside dates as numbers, a date as text may be when the file was written.
-    dates = [path for path in dates if not files[0][path].is_text] or dates
-    # Whatever has no date may be a mere counter, which starts again in each file.
-    return [path for path in coordinates if path in dates] or dates + counts + coordinates
+    dates = [path for path in times if all(each[path].has_dates for each in files)]
+    counts = [path for path in times if path not in dates]
+    if dates and counts:
+        dates = _numbers_first(dates, files[0])
+        others = [path for path in coordinates if path not in times]
+        keeps_pace = _keeps_pace([(each[dates[0]], each[counts[0]]) for each in files])
+        if keeps_pace and all(_are_distinct(each[dates[0]]) for each in files):
+            return [path for path in coordinates if path in dates] or dates + others
+        if keeps_pace is not False:
+            return [path for path in coordinates if path in dates] or dates + counts + others
+    times = _numbers_first(times, files[0])
+    # A coordinate that is no time may be a mere counter, which starts again in each file.
+    return [path for path in coordinates if path in times] or times + coordinates
+
+
+def _numbers_first(times: list[str], labels: Mapping[str, Labels]) -> list[str]:
+    """Beside times as numbers, a date as text may be when the file was written."""
+    return [path for path in times if not labels[path].is_text] or times
+
+
+def _keeps_pace(files: Sequence[tuple[Labels, Labels]]) -> bool | None:
+    """Whether dates mostly advance as a count from some event does, if anything shows that.
+
+    They are then the model's own, and not those of writing. A month of text has 31 days.
+    """
+    steps = []
+    for dates, count in files:
+        unit_ns = count.coding.unit_ns
+        if not (unit_ns and (dates.is_text or dates.coding._clock or dates.raw.dtype.kind == "M")):
+            return None
+        for day, n in zip(dates[:_PACE_STEPS].values, count[:_PACE_STEPS].values, strict=False):
+            if day is not None and n is not None:
+                steps.append((day.key * 10**9 if dates.is_text else day, n * unit_ns))
+    ratios = [(b - a) / (n - m) for (a, m), (b, n) in pairwise(steps) if n > m]
+    return 2 * sum(0.89 < each < 1.11 for each in ratios) >= len(ratios) if ratios else None
+
+
+def _are_distinct(labels: Labels) -> bool:
+    return len({*labels.values} - {None}) == len(labels.raw)
 
 
 def are_out_of_order(texts: Sequence[str]) -> bool:
-    """Whether these are all numbers, or all dates, and as such do not rise."""
+    """Whether these are all numbers, or all dates that begin with no year, and do not rise."""
     if all(re.fullmatch(r"[-+]?[0-9]+(\.[0-9]+)?", each) for each in texts):
         readings = [[*map(Fraction, texts)]]
     else:
-        dates = [it for it in map(_text_label, texts) if it and it.is_date]
+        days = (_text_label(it[0]) for it in map(_YEAR_LAST.match, texts) if it)
+        dates = [it for it in days if it and it.is_date]
         if len(dates) < len(texts):
             return False
         readings = [[Fraction(it.key) for it in dates], [Fraction(it.swapped_key) for it in dates]]

@@ -114,7 +114,7 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
         if dim in rules.from_name and any(dim in it.sizes and not it.is_stored for it in placed):
             named = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
         has_labels = bool(paths) and (
-            not named or all(each.labels[dim][paths[0]].has_dates for each in placed)
+            not named or _are_one_clock(sources, named.ranks, dim, paths[0])
         )
         may_count_on = False
         if paths and named and dim == lead and not has_labels:
@@ -201,6 +201,28 @@ def _identifying(sources: Sequence[Summary], dim: str) -> list[str]:
     if is_counter and all(MISSING not in it and _ranking.firsts(it).all() for it in steps):
         return times
     return paths
+
+
+def _are_one_clock(
+    sources: Sequence[Summary], ranks: Mapping[int, int], dim: str, path: str
+) -> bool:
+    """Whether times mean the same in all the files, which their names have ranked.
+
+    Those that count from an event do, unless one goes back to the start, as after each midnight.
+    """
+    by_rank = {rank: sources[number].labels[dim][path] for number, rank in ranks.items()}
+    stored = [it.labels[dim][path] for it in sources if it.is_stored and path in it.labels[dim]]
+    labels = [*stored, *(sources[number].labels[dim][path] for number in ranks)]
+    if all(it.has_dates for it in labels):
+        return True
+    if not all(it.may_be_times and it.is_numeric for it in labels):
+        return False
+    if any((np.diff(it.numbers.real) <= 0).any() for it in stored):
+        return False
+    # An append may give the stored files again.
+    files = stored * (len(by_rank) < 2) + [by_rank[rank] for rank in sorted(by_rank)]
+    starts = [it.numbers.real[0] for it in files if len(it.raw)]
+    return all(each > starts[0] for each in starts[1:])
 
 
 def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bool) -> bool:

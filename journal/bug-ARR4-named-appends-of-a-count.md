@@ -1,0 +1,13 @@
+# ARR4: named appends of "seconds since start" lost their labels (fixed in part)
+
+**Found by** an independent tester (a model), in the fix of USE5.
+
+**How it showed.** Beside `--from-name`, `--append --overlap first` of all of a run's files was refused, and a restart of its last steps was stored twice.
+
+**Cause.** That fix treated every such count like plain seconds.
+
+**Fix.** It is one clock again, unless a file goes back to the first one's start, or the stored steps do not rise.
+
+**Tests.** `tests/transfer/test_restart_labels.py`: `named_appends_go_by_a_count_*`.
+
+**What is left.** In plain seconds, a restart to its run's last step has [the same numbers as a day that starts late](bug-XR31-restart-that-ends-early.md), which DSF3's tests want accepted. `a_restart_that_ends_where_its_run_did_*` is expected to fail.
