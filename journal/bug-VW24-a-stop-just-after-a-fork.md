@@ -1,6 +1,6 @@
 # VW24: a child died if its node stopped just after the fork
 
-**Found by** a developer (a model), when `test_children_forked_before_and_during_a_restart_have_their_spills` failed on a busy machine. At a load of 100 it failed in 10 runs of 30.
+**Found by** a developer (a model), when `test_children_forked_before_and_during_a_restart_have_their_spills` failed on a busy machine. At a load of 100 it failed in 10 runs of 30. An independent tester (a model) found it at the same time, as LOG4.
 
 **How it showed.** The child warned that its node was gone, and died of SIGBUS in its parent's spilled array, although the node was back a second later.
 

@@ -13,3 +13,17 @@
 | Waiting for the host's processors | 129, 58, 99 | 178, 67, 6 |
 
 The whole shows no cost beyond the noise, which follows the host's load. The team's stencil was slower in all three pairs, by 2 to 16%. [The mount's cost](whole-reads.md#cost) is measured apart.
+
+## After the later fixes
+
+The same commands and method, with `00a13f5d`. All twelve runs were right to the bit.
+
+| Seconds | `bfc7fe74` | `00a13f5d` |
+|---|---|---|
+| Campaign | 19.34, 19.86, 17.38 | 17.45, 17.75, 14.10 |
+| Campaign, as a team | 19.25, 18.57, 18.73 | 16.51, 16.77, 18.21 |
+| Both commands, whole | 54.4, 52.4, 50.1 | 50.2, 50.5, 47.3 |
+| Their CPU time | 587, 568, 542 | 581, 553, 556 |
+| Waiting for the host's processors | 3.0, 2.0, 0.8 | 1.5, 0.9, 1.1 |
+
+This shows no cost. The fixes ran second in each pair, and the CPU times overlap, so it is no evidence of a gain. The campaign has no faults and writes no files, so it does not measure the checks of a restart.
