@@ -17,5 +17,6 @@
 | Case | Why there is no veto |
 |---|---|
 | A future raises | Its caller still holds the graph. `retry`, or a sibling future, runs the same tasks and sends nothing, so no code of ours could lift a veto. `*_once_a_future_has_raised` is expected to fail. |
+| The write was sent before, as a future or by an interrupted `compute` | A dropped future may still be wanted, as after `fire_and_forget`. An independent tester (a model) showed this case. |
 | Ctrl-C on a cluster | It is raised in the caller's thread, and the event loop hears of it later. |
 | A local computation beside another thread's | Dask calls none of our callbacks. |

@@ -18,3 +18,5 @@
 | A mapping only for scalars | A join of 30 files that `open_mfdataset` held still crashed. |
 
 Beside a writer, arrays of strings are read through the shared handle as before. No crash was seen there.
+
+The first handle of a file is not protected, so threads that import one file together can still crash. That is open as ARR5. Reading all strings through a mapping would cure it, and was not tried.

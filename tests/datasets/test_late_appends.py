@@ -218,6 +218,19 @@ def test_a_commit_that_is_on_its_way_does_not_land_once_a_future_has_raised(
     assert pool.open("d/v")[:].tolist() == [0]
 
 
+@pytest.mark.open_bug("KN5")
+def test_a_write_that_was_once_a_future_does_not_land_once_compute_has_raised(
+    pool, monkeypatch, tmp_path
+):
+    """ARR7."""
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    with distributed.Client(n_workers=0, processes=False, dashboard_address=":0") as client:
+        client.compute(later).cancel()
+    fail_during_the_commit(monkeypatch, tmp_path, later, dask.compute)
+    assert pool.open("d/v")[:].tolist() == [0]
+
+
 @pytest.mark.parametrize("has_index", [True, False], ids=["index", "no index"])
 @pytest.mark.parametrize("remedy", ["append anew", "delay anew", "compute again"])
 def test_rows_that_landed_as_their_computation_failed_are_not_appended_anew(

@@ -112,3 +112,18 @@ def test_a_scalar_of_bytes_from_zarr_is_exported_to_netcdf(pool, tmp_path, zarr_
     import_dataset(pool, tmp_path / "in.zarr", "run")
     export_dataset(pool, "run", tmp_path / "out.nc")
     assert xr.load_dataset(tmp_path / "out.nc").basin.item() == b"atlantic"
+
+
+@pytest.mark.open_bug("ARR5", shows="often")
+@pytest.mark.parametrize("dtype", [object, int], ids=["strings", "control"])
+def test_the_imports_of_several_threads_share_a_file(stand_ins, pool, tmp_path, dtype):
+    values = np.array([*"12345"], object).astype(dtype)
+    xr.Dataset({"v": ("t", np.arange(5.0)), "s": ("t", values)}).to_netcdf(tmp_path / "in.nc")
+    code = """
+        from concurrent.futures import ThreadPoolExecutor
+        from saltpan.transfer import import_files
+        with ThreadPoolExecutor(4) as threads:
+            [*threads.map(lambda n: import_files(pool, [sys.argv[1]], f"run{n}"), range(32))]
+    """
+    stand_ins.run(0, code, tmp_path / "in.nc")
+    assert pool.open("run31/s")[:].tolist() == values.tolist()

@@ -187,7 +187,7 @@ def _as_given(name: Any) -> Any:
 
     With `parallel=True` that call is in another thread. Another process's directory is not known.
     """
-    if not os.path.isabs(name):
+    if not os.path.isabs(name) or not os.fspath(name).strip("/"):  # "/" is the whole pool.
         return name
     frames = (it for top in sys._current_frames().values() for it, _ in traceback.walk_stack(top))
     if any(each.f_code.co_name == "open_mfdataset" for each in frames):
