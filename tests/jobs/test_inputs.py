@@ -271,3 +271,36 @@ def test_a_job_may_die_in_the_first_step_that_adds_to_a_listing(stand_ins, pool,
     listed = "os.makedirs(home, exist_ok=True); os.listdir(home)"
     saved = f"if step.number == 1: np.save({folder} + '/out', 1); moment()"
     assert trials(stand_ins, adding(listed, saved, "1"))[0].refusals() == []
+
+
+@pytest.mark.parametrize(
+    ("read", "written", "change"),
+    [
+        ("glob.glob(home + '-in/*/')", "np.save(home + '-in/a', 1)", "os.mkdir(home + '-in/b')"),
+        ("glob.glob(home + '-in/*')", "open(home + '-in/.a', 'w').close()", NEW_FILE),
+        ("pool.list_groups(home)", "pool.create(name + 's', 1)", "pool.create_group(name + '2')"),
+        (
+            "pool.list(home)",
+            "pool.create_group(name + str(step.number))",
+            "pool.create(name + 's', 1)",
+        ),
+    ],
+    ids=["folders", "hidden", "groups", "arrays"],
+)
+def test_a_name_that_a_listing_leaves_out_does_not_exempt_it(
+    stand_ins, pool, read, written, change
+):
+    before = OTHER.format(change=change) + f"import glob; x = len({read})"
+    [trial] = trials(stand_ins, adding(before, written, "x"))
+    assert all(status for status, _, _ in trial.endings[1:])
+    trial._replace(endings=trial.endings[1:]).refusals()
+
+
+def test_a_file_that_only_an_earlier_loop_wrote_is_an_input(stand_ins, pool):
+    made = "for step in team.once(): np.savetxt('rate', [1])\n"
+    [trial] = trials(stand_ins, job("np.savetxt('rate', [2])", made + FGETC))
+    trial._replace(endings=trial.endings[1:]).refusals()
+
+
+def test_a_first_value_is_not_read_from_a_file_that_steps_save_to(stand_ins, pool):
+    trials(stand_ins, job("pass", FGETC).replace("y += 1", "np.savetxt('rate', [2])"))[0].refusals()

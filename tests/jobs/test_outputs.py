@@ -79,6 +79,11 @@ KEPT = {
     "buffered in blocks": loop(
         NETCDF, "nc['v'][step.number] = step.number; nc.sync()", "nc['v'][:, 0]", FIVE
     ),
+    "replaced by a shorter one": loop(
+        "import netCDF4",
+        "with netCDF4.Dataset(home, 'w') as nc: nc.a = [0] * (999 >> step.number)\nmoment()",
+        "1",
+    ),
     "database": loop(WAL, INSERT, SELECT),
     "made only if missing": loop(
         "import h5py; h5py.File(home, 'a').close()",
@@ -173,3 +178,10 @@ def test_a_job_with_a_work_file_is_carried_on(stand_ins, pool, flags):
     opened = OPEN.format(f"os.O_CREAT | {flags}")
     [trial] = trials(stand_ins, loop(opened, "os.pwrite(f, b'%d' % step.number, 0)", "1"))
     assert trial.refusals() == []
+
+
+@pytest.mark.open_bug("RST4")
+@pytest.mark.parametrize("slots", [2, 3], ids=["in turn", "control"])
+def test_steps_may_go_back_to_an_earlier_record(stand_ins, pool, slots):
+    body = f"os.lseek(f, step.number % {slots}, 0); os.write(f, b'r')"
+    assert trials(stand_ins, loop(UNCUT, body, CAT))[0].refusals() == []

@@ -204,6 +204,12 @@ pub fn note_input(what: &str, digest: u64) {
     team::note_input(what, digest);
 }
 
+/// Whether this rank's steps have written a file.
+#[pyfunction]
+pub fn is_output(path: std::path::PathBuf) -> bool {
+    team::is_output(&path)
+}
+
 /// The program has itself made such an input, or added its output to one.
 #[pyfunction]
 #[pyo3(signature = (what, *, is_output = false))]

@@ -47,10 +47,8 @@ _made: set[str] = set()
 _changed: set[str] = set()
 """Those that the log shows it, or a child, to have written outside the steps."""
 _written: dict[str, bool] = {}
-_logged_inputs: set[str] = set()
-"""Those that only compiled code or a child has read outside the steps."""
-_stepped: set[str] = set()
-"""Those that steps have written."""
+_logged_outputs: set[str] = set()
+"""Those that steps have written, and that only compiled code or a child has then read."""
 _is_in_loop, _left_loop_ns = False, 0
 
 
@@ -148,15 +146,10 @@ def end_step() -> None:
     """A step is about to commit. Whether a restart would lose its output is judged in Rust."""
     buffers.flush()
     changed = {path for kind, path, _, _ in _native.file_events() if kind != "Read"}
-    _stepped.update(itertools.islice(changed, max(_MAX_NOTED - len(_stepped), 0)))
-    _exempt_outputs(changed)
-
-
-def _exempt_outputs(changed: set[str]) -> None:
-    """What the job writes is no input, although a library may read it to learn its layout."""
-    listings.note_made(changed)
-    for path in _logged_inputs & _stepped:
-        _logged_inputs.remove(path)
+    listings.note_written(changed)
+    # A file that steps make and then fill is no input, although a library reads its layout.
+    for path in _logged_outputs & changed:
+        _logged_outputs.remove(path)
         _native.note_own_input(f"the file {path!a}", is_output=True)
 
 
@@ -186,8 +179,8 @@ def _note_logged() -> None:
     # libnetcdf reads a file's first bytes before it opens it for writing.
     _logged.update(read.keys() - _read.keys())
     _read.update({path: read[path] for path in read.keys() - _changed - _made})
-    _logged_inputs.update(_logged & _read.keys())
-    _exempt_outputs(made)
+    _logged_outputs.update(filter(_native.is_output, _logged & _read.keys()))
+    listings.note_written(made)
 
 
 def _await_later_dates(than_ns: int) -> None:

@@ -76,6 +76,14 @@ struct Change {
     before: Signature,
     /// It has put new contents in the place of the old, without reading those.
     is_replaced: bool,
+    /// Likewise, even if it has read them, as libnetcdf always does.
+    is_anew: bool,
+}
+
+impl Change {
+    fn since(before: Signature) -> Self {
+        Self { before, is_replaced: false, is_anew: false }
+    }
 }
 
 /// What a resumed job has yet to learn about a file that committed steps have written.
@@ -161,6 +169,11 @@ pub(super) fn restore(mut committed: Outputs) {
 /// What to commit.
 pub(super) fn recorded() -> Outputs {
     local().outputs.clone()
+}
+
+/// Whether this rank's steps have written a file, in this attempt or an earlier one.
+pub fn is_output(path: &Path) -> bool {
+    local().outputs.0.contains_key(path.as_os_str())
 }
 
 /// Whether the program may have a file of its own open for writing.
@@ -263,7 +276,7 @@ pub(super) fn end_step(is_last: bool) -> Result<Option<String>, String> {
     let local = &mut *caught_up();
     let mut written = std::mem::take(&mut local.written);
     for (path, &before) in &local.latest {
-        written.entry(path.clone()).or_insert(Change { before, is_replaced: false });
+        written.entry(path.clone()).or_insert(Change::since(before));
     }
     let descriptors = LazyCell::new(Descriptors::list);
     for (path, change) in written {
@@ -366,8 +379,9 @@ impl Local {
             FileUse::Read => _ = self.read.insert(path.clone()),
             FileUse::Cut => _ = self.cut.insert(path.clone()),
             kind => {
-                let first = Change { before, is_replaced: false };
+                let first = Change::since(before);
                 let change = self.written.entry(path.clone()).or_insert(first);
+                change.is_anew |= kind != FileUse::Write && before != MISSING;
                 // HDF5 opens a file as if to add to it, just before it makes it anew.
                 change.is_replaced |=
                     kind != FileUse::Write && change.before == before && !self.read.contains(path);
@@ -452,7 +466,9 @@ impl Local {
             Some(Mark { streak: Some(_), .. }) => !goes_on && position != Some(0),
             Some(_) => is_rewritten && position.is_some() && self.was(path, Manner::Added),
         };
-        let question = self.answer(path, (is_whole || is_cut, is_overwritten, goes_on));
+        // A step that never committed may have left a shorter file, which this one makes once more.
+        let is_extended = has_grown && !(is_whole || is_cut || change.is_anew);
+        let question = self.answer(path, (is_extended, is_overwritten, goes_on));
         let previous = self.outputs.0.get(path.as_os_str()).map(|it| it.manner);
         // A library that buffers blocks stops wherever its buffer does, which a restart may change.
         let is_at_end = position == Some(now.0) && (has_grown || is_whole);
@@ -491,7 +507,7 @@ impl Local {
     fn answer(
         &mut self,
         path: &Path,
-        (is_whole, is_overwritten, goes_on): (bool, bool, bool),
+        (is_extended, is_overwritten, goes_on): (bool, bool, bool),
     ) -> Option<Question> {
         let (question, then) = self.questions.as_mut()?.remove(path)?;
         let output =
@@ -505,7 +521,7 @@ impl Local {
                 self.questions.as_mut()?.insert(path.into(), (Question::Overwritten, then));
                 return Some(Question::Overwritten);
             }
-            _ => is_gone && !is_whole && output.manner == Manner::Added,
+            _ => is_gone && is_extended && output.manner == Manner::Added,
         };
         if is_lost {
             self.lost = Some(path.into());
