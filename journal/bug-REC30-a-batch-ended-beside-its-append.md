@@ -7,7 +7,7 @@ All three calls returned, and the rows were committed as fill values. [REC27's f
 
 **Cause.** The leader checks a batch's end before it logs it, against the entries that it has applied. The append was logged and not yet applied.
 
-**Fix.** A batch's end and its parts are never on their way through the leader together. Whichever comes second is answered `Busy`, and its node sends it again (`Pipeline::has_other_step`).
+**Fix.** A batch's end and its parts are never on their way through the leader together. An end [waits in the leader](bug-LDR2-parts-starved-a-batchs-end.md) for earlier parts, and later parts are answered `Busy`.
 Checking as the end is applied would be simpler, but would change how a log of format 9 replays.
 
 **Test.** `engine::a_batch_is_refused_if_the_append_of_a_missed_row_is_on_its_way_as_it_ends`, which tries 60 timings. Without the fix the first one fails.

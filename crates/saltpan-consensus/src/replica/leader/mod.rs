@@ -8,12 +8,13 @@ mod slow_leader;
 mod voter_monitor;
 mod watermark_flush;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::ReadState;
 use saltpan_directory::{Directory, Scheduler};
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId, Version, codec};
+use saltpan_proto::{Error, NodeId, TxnId, Version, codec};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -42,6 +43,8 @@ pub(super) struct Leadership {
     /// Present once an entry of this term has been applied, and with it all earlier ones.
     pub scheduler: Option<Scheduler>,
     pub pipeline: Pipeline,
+    /// The ends of batches that wait for earlier parts to be applied. Later parts must not overtake them.
+    held_ends: BTreeMap<TxnId, Vec<(Submission, Responder)>>,
     pub watermarks: WatermarkFlush,
     /// What came after the last round of confirmation began, and what that round is for.
     unconfirmed: Round,
@@ -83,8 +86,17 @@ impl Leadership {
             return drop(responder.send(Reply::Applied(Err(Error::Unavailable(why)))));
         }
         // An end is checked against the parts that have been applied, so none may be on its way beside it.
-        if submission.batch.is_some_and(|(batch, step)| self.pipeline.has_other_step(batch, step)) {
-            return drop(responder.send(Reply::Applied(Ok(Applied::Busy))));
+        match submission.batch {
+            Some((batch, BatchStep::End)) if self.pipeline.has_step(batch, BatchStep::Part) => {
+                return self.held_ends.entry(batch).or_default().push((submission, responder));
+            }
+            Some((batch, BatchStep::Part))
+                if self.held_ends.contains_key(&batch)
+                    || self.pipeline.has_step(batch, BatchStep::End) =>
+            {
+                return drop(responder.send(Reply::Applied(Ok(Applied::Busy))));
+            }
+            _ => {}
         }
         if let Some((batch, BatchStep::End)) = submission.batch {
             // Until then it may not have applied the parts of earlier terms.
@@ -110,6 +122,15 @@ impl Leadership {
             }
         }
         self.pipeline.submit(submission, responder);
+    }
+
+    /// Goes on with the ends of batches whose parts have all been applied.
+    pub fn submit_held_ends(&mut self, state: &StateMachine) {
+        let is_due = |&batch: &TxnId, _: &mut _| !self.pipeline.has_step(batch, BatchStep::Part);
+        let due = Vec::from_iter(self.held_ends.extract_if(.., is_due).flat_map(|it| it.1));
+        for (submission, responder) in due {
+            self.handle_submit(state, submission, responder);
+        }
     }
 
     /// Logs the addresses with which the pool has restarted, ahead of all else.

@@ -61,9 +61,9 @@ impl Pipeline {
         self.queue(submission, Waiter { responder, batch, ..Waiter::default() });
     }
 
-    /// Whether a command of this batch that is not of this kind has yet to be applied.
-    pub(super) fn has_other_step(&self, batch: TxnId, step: BatchStep) -> bool {
-        self.batches.get(&batch).is_some_and(|it| it.0 != step)
+    /// Whether a command of this batch and this kind has yet to be applied.
+    pub(super) fn has_step(&self, batch: TxnId, step: BatchStep) -> bool {
+        self.batches.get(&batch).is_some_and(|it| it.0 == step)
     }
 
     /// Likewise for what the leader does on a caller's behalf.
