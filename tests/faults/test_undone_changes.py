@@ -103,7 +103,11 @@ def test_a_rename_over_an_array_is_taken_back_as_the_runbook_says(
     page = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
     script = page.partition("### Undoing a rename")[2].split("```")[1].removeprefix("sh")
     env = stand_ins.env | {"BACKUPS": str(tmp_path)}
-    subprocess.run(["sh", "-ec", script.replace("1", str(doubt.id))], env=env, check=True)
+    shell = ["sh", "-c", script.replace("change=1", f"change={doubt.id}")]
+    (blocked := tmp_path / "a-file").touch()
+    assert subprocess.run(shell, env=env | {"BACKUPS": str(blocked)}).returncode
+    assert doubt in stand_ins.connect().doubts(), "LDR3: it was kept although its backup failed"
+    subprocess.run(shell, env=env, check=True)
     stand_ins.command("doubts", "keep", "--all")
     with acting(stand_ins, ALICE) as alice:
         assert [seen(alice, f"gauges/{it}") for it in ("draft", "level")] == [{1}, {2}]
