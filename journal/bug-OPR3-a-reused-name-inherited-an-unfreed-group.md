@@ -6,7 +6,7 @@
 
 **Cause.** A large group is freed over many entries, and `note_successor` takes whatever has an array's name at that moment for its heir. Likewise, a group that replaced it and moved on at once was not its heir.
 
-**Fix.** Freeing is logged, so it must apply as it does. The leader holds back each change that makes, moves, deletes or gives away an array at, under or above that name, until the group has been freed. A new leader first applies the earlier terms.
+**Fix.** Freeing is logged, so it must apply as it does. The leader holds back each change that makes, moves or deletes an array, or changes its permissions, at, under or above that name, until the group has been freed. A new leader first applies the earlier terms.
 
 **Tests.** `groups/test_unfreed_groups.py`, `directory::the_names_of_a_tree_stay_as_they_are_until_it_has_been_freed`.
 

@@ -6,7 +6,7 @@ import pytest
 
 import saltpan
 from saltpan._revision import Revision
-from standins import noise, wait_until
+from standins import StandIns, noise, wait_until
 
 ARRAYS, LAST = 20_000, "latest/9999"  # Names are freed in their sorted order.
 
@@ -20,6 +20,17 @@ def _fill(pool: saltpan.Pool, group: str) -> None:
         for number in range(first, min(first + 2000, ARRAYS)):
             revision.edit("CreateArray", spec=spec | {"name": f"{group}/{number}"}, mode=0o644)
         revision.commit()
+
+
+def _is_closed(stand_ins: StandIns, uid: int) -> bool:
+    """Whether that user is refused the last array in the snapshot."""
+    code = f"""
+        try:
+            print(pool.open_snapshot("paper")[{LAST!r}][0])
+        except (saltpan.PermissionDenied, saltpan.NotFound):
+            print("closed")
+    """
+    return "closed" in stand_ins.run(0, code, uid=uid)
 
 
 @pytest.mark.parametrize("case", ["moved", "made", "replaced and moved on"])
@@ -43,14 +54,26 @@ def test_closing_an_array_closes_only_what_it_has_replaced(start_pool, second_us
         pool.move("latest", "later")
     wait_until(lambda: stand_ins.status()["arrays"] < 10, "the old arrays to be freed")
     pool.chmod("later/9999" if case == "replaced and moved on" else LAST, 0o600)
-    code = f"""
-        try:
-            print(pool.open_snapshot("paper")[{LAST!r}][0])
-        except (saltpan.PermissionDenied, saltpan.NotFound):
-            print("closed")
-    """
-    is_closed = "closed" in stand_ins.run(0, code, uid=second_user)
-    assert is_closed == (case == "replaced and moved on")
+    assert _is_closed(stand_ins, second_user) == (case == "replaced and moved on")
+
+
+def test_a_secret_that_is_overwritten_just_after_a_replacement_stays_closed(
+    start_pool, second_user
+):
+    """LDR1."""
+    stand_ins = start_pool(1, memory="1GiB")
+    pool = stand_ins.connect()
+    _fill(pool, "latest")
+    pool.create("next/9999", 1, mode=0o644)
+    pool.create_snapshot("paper", "latest")
+    revision = Revision(pool)
+    revision.rename({"next": "latest"}, replace=True)
+    revision.commit()
+    pool.chmod(LAST, 0o600)
+    pool.open(LAST)[:] = 1
+    pool.chmod(LAST, 0o644)
+    wait_until(lambda: stand_ins.status()["arrays"] < 10, "the old arrays to be freed")
+    assert _is_closed(stand_ins, second_user)
 
 
 @pytest.mark.open_bug("OPS26", raises=saltpan.NoSpace, shows="often")

@@ -62,12 +62,12 @@ fn edits_of(command: &Command) -> Option<(TxnId, Cow<'_, [Edit]>)> {
     }
 }
 
-/// The names at or under which an edit may change which array is there, or whose it is.
+/// The names at or under which an edit may change which array is there, or who may use it.
 fn names_at_stake(edit: &Edit) -> Vec<&String> {
     match edit {
         Edit::CreateArray { spec, .. } => vec![&spec.name],
         Edit::Rename { names, .. } => names.iter().flat_map(|(from, to)| [from, to]).collect(),
-        Edit::Delete { name, .. } | Edit::SetAccess { name, owner: Some(_), .. } => vec![name],
+        Edit::Delete { name, .. } | Edit::SetAccess { name, .. } => vec![name],
         _ => Vec::new(),
     }
 }

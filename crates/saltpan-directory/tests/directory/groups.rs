@@ -92,13 +92,15 @@ fn the_names_of_a_tree_stay_as_they_are_until_it_has_been_freed() {
         replace("next", "runs"),
         delete("runs/ocean/9999"),
         chown,
+        chmod("runs/ocean/9999", 0o600),
     ];
     let held = held.map(|edit| command_of(&mut pool, edit));
     for command in &held {
         assert_eq!(pool.directory.wait_for_freeing(command), Some(Applied::Queued), "{command:?}");
         assert!(saltpan_directory::Directory::may_wait_for_freeing(command));
     }
-    for edit in [create("runs/oceans"), create("runs/land/a"), delete("run"), chmod("runs", 0o700)]
+    for edit in
+        [create("runs/oceans"), create("runs/land/a"), delete("run"), chmod("runs/land", 0o700)]
     {
         let command = command_of(&mut pool, edit);
         assert_eq!(pool.directory.wait_for_freeing(&command), None, "{command:?}");
