@@ -409,3 +409,19 @@ A model that wrote neither change checked them.
 | `test_the_edges_of_a_field_come_back_to_the_bit` | It came with the fix, and lost its check of the size, which is BAK2 itself. The values are still compared to the bit. | It passes, as does the new test of DSF1. |
 
 The same model then changed the judge's rule for rewritten datasets and the gardener's model, for [two false alarms](two-alarms-of-the-record.md). Nobody else has checked those.
+
+## From `ee219fba` to `be0dbd03`
+
+A model that wrote none of these changes read every line that they removed from a test. It ran the tests of late appends, undone changes, restores into copies and misleading advice with the fixes, but none without.
+No limit, timing, workload or seed of an existing fault test was eased.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_commit_that_is_on_its_way_does_not_land_once_a_cluster_has_raised` (KN5) | Its mark is gone, and it has nine cases. | Stricter: it also computes the write again. |
+| The two tests of rows that landed late | They fail through a future, since `dask.compute` no longer lets the rows land. | As strict: the assertions are the same. What remains of KN5 has a test of its own. |
+| `an_undone_rename_leaves_two_separate_arrays` (RBK5) | Replaced, since that undo is now refused. | As strict on the leak: the refusal must come exactly when a purge would take two arrays, and a real pool shows it. That the undo should work is now OPS23, which is expected to fail. |
+| `test_a_variable_is_not_restored_under_a_copys_labels` (TOL16) | The mark moved to a new case. | Stricter |
+| `test_a_file_that_the_program_has_open_is_imported_twice` (XR45) | No mark, more strings, and a subgroup | Stricter |
+| The tests of APP7, APP10, DRN1, DRN2, DSF5, DSF6 and LBL2 | They lost their marks. What remains of DSF5 has a new test. | Stricter |
+| The way back from an upgrade; a new leader's retirement of a node; `ONCE_FAILED`; older backups in their own pool; masked assignments | Each gained cases or an assertion. | Stricter |
+| A template's backup; the raw greetings; `batch_ends.rs` | A constant's name, the protocol's number, and a helper's result | As strict |

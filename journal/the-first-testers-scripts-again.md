@@ -21,4 +21,6 @@ Ten scripts could not tell at first, for want of set-up, and then gave the resul
 | BAK6, BAK7 | The Python package of 0.2, and not only its command. `saltpan upgrade` now refuses their pools, so they go on under 0.2. |
 | REV1 to REV5, REV8 | The repository, for `deploy/slurm/` |
 
-Each other script ran once or twice. It was not checked that one which passes still reaches the moment of its fault.
+At `2b96f362`, after further fixes, 114 pass, and so do all controls. BAK2, BAK3, BAK10 and RCD4 show as before.
+
+It was not checked that a script which passes still reaches the moment of its fault.
