@@ -17,6 +17,7 @@ UNCUT = OPEN.format("os.O_CREAT")
 LINKED = """os.system(f'mkdir -p {home}-real; ln -sfn {home}-real {home}-link')
 home += '-link/rows'
 """
+LAST_RECORD = "os.write(f, b'it is set up'); os.ftruncate(f, os.lseek(f, 0, 1))"
 REWIND = "os.lseek(f, 0, 0); os.write(f, b'%d' % step.number)"
 AS_A_SCRIPT = "os.system(f'env -u LD_PRELOAD rm -f {home}')"
 IF_THERE = """os.path.exists(home) and os.system(f'env -u LD_PRELOAD sh -c "{}"')"""
@@ -40,6 +41,9 @@ LOST = {
     ),
     "overwritten in the next loop": loop(
         UNCUT + "for step in team.steps(2): os.write(f, b'set up')", "os.write(f, b'row')", CAT
+    ),
+    "overwritten between two loops": loop(
+        UNCUT + "for step in team.steps(2): os.write(f, b'set up')\n" + LAST_RECORD, "", CAT
     ),
     "cut under a link": loop(
         LINKED + "f = open(home, 'a'); f.truncate(0)", "f.write('row')", "f.close() or " + CAT
@@ -99,6 +103,11 @@ KEPT = {
         IF_THERE.format("mv --backup=t {home} {home}.1"),
         ECHO,
         "len(os.popen(f'cat {home}*').readlines())",
+    ),
+    "put away": loop(
+        IF_THERE.format("mv --backup=t {home} old-{home}"),
+        ECHO,
+        "len(os.popen(f'cat *{home}*').readlines())",
     ),
     "removed, and let go": loop(
         AS_A_SCRIPT + "\nwith team.repeatable(): open(home, 'a').close()", ECHO, "1"
@@ -185,3 +194,18 @@ def test_a_job_with_a_work_file_is_carried_on(stand_ins, pool, flags):
 def test_steps_may_go_back_to_an_earlier_record(stand_ins, pool, slots):
     body = f"os.lseek(f, step.number % {slots}, 0); os.write(f, b'r')"
     assert trials(stand_ins, loop(UNCUT, body, CAT))[0].refusals() == []
+
+
+@pytest.mark.open_bug("RST5")
+@pytest.mark.parametrize("seek", ["", "os.lseek(f, 0, 2)"], ids=["from its start", "control"])
+def test_a_record_after_the_last_loop_overwrites_no_step(stand_ins, pool, seek):
+    program = loop(UNCUT + seek, "os.write(f, b'row')", "os.write(f, b'done') and " + CAT)
+    trials(stand_ins, program)[0].refusals()
+
+
+@pytest.mark.open_bug("RST6")
+@pytest.mark.parametrize("flags", ["0", "os.O_TRUNC"], ids=["overwritten", "control"])
+def test_the_first_run_warns_of_a_restart_that_would_be_refused(stand_ins, pool, flags):
+    opened = OPEN.format(f"os.O_CREAT | {flags}")
+    [trial] = trials(stand_ins, loop(opened, "os.write(f, b'row')", CAT))
+    assert "its steps write" in trial.warnings or not trial.refusals()

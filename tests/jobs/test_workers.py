@@ -58,12 +58,16 @@ def test_a_forked_worker_adds_parts_to_every_step(stand_ins, pool, first):
     assert pool.open("n")[0] == 3
 
 
-def test_a_worker_whose_parent_has_gone_follows_the_rules(stand_ins, pool):
+@pytest.mark.parametrize(
+    "start", ["env", pytest.param("setsid", marks=pytest.mark.open_bug("RST9"))]
+)
+def test_a_worker_whose_parent_has_gone_follows_the_rules(stand_ins, pool, start):
     code = f"""
         from subprocess import PIPE, Popen
         pool.create("n", 1), team.declare_restartable()
         for step in team.once():
-            command = ["sh", "-c", 'exec 3<&0; "$@" <&3 &', "sh", sys.executable, "-c", {WORKER!r}]
+            command = ["sh", "-c", 'exec 3<&0; "$@" <&3 &', "sh", {start!r}]
+            command += [sys.executable, "-c", {WORKER!r}]
             shell = Popen(command, stdin=PIPE, stdout=PIPE, text=True)
             shell.wait()
             print(shell.communicate(chr(10) + step.batch)[0])

@@ -311,13 +311,21 @@ fn is_shared(path: &Path) -> bool {
     path.ancestors().find_map(device) == device(".".as_ref())
 }
 
-/// Whether a log has been rotated, so that what a step left is there under a longer name.
+/// Whether a log has been rotated, so that what a step left is there under another name.
 fn is_rotated(path: &Path, left: Signature) -> bool {
-    let name = path.file_name().unwrap_or_default().as_bytes();
+    let extends = |name: Option<&OsStr>, start: Option<&OsStr>| {
+        let rest = name.zip(start).and_then(|it| it.0.as_bytes().strip_prefix(it.1.as_bytes()));
+        matches!(rest, Some([b'.' | b'-', ..]))
+    };
     let others = path.parent().and_then(|it| it.read_dir().ok()).into_iter().flatten().flatten();
-    let is_longer = |it: &[u8]| matches!(it.strip_prefix(name), Some([b'.' | b'-', ..]));
-    let rotated = others.filter(|it| is_longer(it.file_name().as_bytes()));
-    rotated.map(|it| signature(&it.path())).any(|it| it.0 >= left.0 && it.1 >= left.1)
+    others.map(|it| it.path()).any(|other| {
+        let is_named_so = extends(other.file_name(), path.file_name())
+            || (extends(other.file_stem(), path.file_stem())
+                && other.extension() == path.extension());
+        // A move keeps a file's size and date.
+        let found = signature(&other);
+        found == left || (is_named_so && found.0 >= left.0 && found.1 >= left.1)
+    })
 }
 
 impl Local {
@@ -356,13 +364,25 @@ impl Local {
     /// A program may cut off an uncommitted step's part, and no more.
     fn note_cut(&mut self, event: &FileEvent) {
         let size = signature(&event.path).0;
-        let shorter = self.committed.0.iter().filter(|it| size < it.1.left.0.min(event.before.0));
-        let is_it = |it: &&Path| it.canonicalize().is_ok_and(|it| it == event.path);
-        let path = shorter.map(|it| Path::new(it.0)).find(is_it).map(PathBuf::from);
-        if let Some(path) = path.filter(|it| !event.is_repeatable && !self.clearings.is_excused(it))
-        {
-            self.clear(&path, event.before);
+        let cleared = self.committed.0.iter().find_map(|(path, output)| {
+            let (path, is_shorter) = (Path::new(path), size < output.left.0.min(event.before.0));
+            let loops =
+                self.overwriting_since(path, event.before).or(is_shorter.then_some(self.loops))?;
+            let is_it = path.canonicalize().is_ok_and(|it| it == event.path);
+            (is_it && !self.clearings.is_excused(path)).then_some((path, loops))
+        });
+        if let Some((path, loops)) = cleared.filter(|_| !event.is_repeatable) {
+            self.clearings.add(path, loops, (true, true));
         }
+    }
+
+    /// After how many loops a file was opened, if the code outside the steps has then written it, where
+    /// skipped steps would have moved on from its start.
+    fn overwriting_since(&self, path: &Path, now: Signature) -> Option<u64> {
+        self.committed.0.get(path.as_os_str())?.streak()?;
+        let is_unjudged = self.questions.as_ref().is_none_or(|it| it.contains_key(path));
+        let is_written = self.found.get(path).is_some_and(|&it| it != now);
+        self.held.iter().find(|it| it.0 == path && is_unjudged && is_written).map(|it| it.1)
     }
 
     fn clear(&mut self, path: &Path, before: Signature) {
