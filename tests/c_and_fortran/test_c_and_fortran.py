@@ -103,7 +103,8 @@ def test_the_mpi_example_publishes_whole_steps(build, stand_ins, pool):
     assert pool.open("heat/step")[0] == 6
 
 
-def test_an_mpi_program_that_cannot_find_the_wrappers_is_told(build, stand_ins):
+def test_an_mpi_program_that_cannot_find_the_wrappers_is_told(build, stand_ins, monkeypatch):
+    monkeypatch.delenv("SALTPAN_PRELOAD", raising=False)  # A checkout in a closed folder sets it.
     command = [BIN / "mpiexec", "-n", "1", build("examples/heat_mpi.c", static=True), "9", "1"]
     done = subprocess.run(command, env=stand_ins.env, capture_output=True, text=True)
     assert done.returncode != 0
