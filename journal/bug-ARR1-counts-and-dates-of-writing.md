@@ -6,8 +6,8 @@
 
 **Cause.** That fix let any date outweigh such a count.
 
-**Fix.** Dates do so only if they keep pace with the count, in most of the files' first 16 steps. If they do not, the count decides, as before. If nothing shows which, both must be equal.
+**Fix.** Dates do so only if they keep pace with the count, in most of the files' first 16 steps. Otherwise both must be equal, and [such repeats are refused](bug-ARR9-a-count-merged-other-days.md).
 
 **Tests.** `tests/transfer/test_restart_labels.py`: `the_date_of_writing_*`.
 
-**Cost.** None.
+**Cost.** Those imports need `--drop` for the date of writing.

@@ -6,7 +6,7 @@
 
 **Cause.** That fix treated every such count like plain seconds.
 
-**Fix.** It is one clock again, unless a file goes back to the first one's start, or the stored steps do not rise.
+**Fix.** It is one clock again, if each file starts and ends later than the one before, and the stored steps rise. A restart that does not is refused.
 
 **Tests.** `tests/transfer/test_restart_labels.py`: `named_appends_go_by_a_count_*`.
 

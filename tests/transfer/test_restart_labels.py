@@ -254,10 +254,36 @@ def test_the_date_of_writing_does_not_outweigh_a_count(pool, tmp_path, as_text):
         return part.assign(written=("time", dates.astype(str) if as_text else dates))
 
     files = save(tmp_path, written([0, 1, 2], 1), written([2, 3, 4], 2), written([0, 1, 2], 3))
-    import_files(pool, files[:2], "run", along="time", overlap="last")
+    how = {"along": "time", "overlap": "last"}
+    import_files(pool, files[:1], "first", **how)
+    with pytest.raises(ValueError, match="unclear which steps are the same"):
+        import_files(pool, files[2:], "first", append=True, **how)
+    with pytest.raises(ValueError, match="unclear which steps are the same"):
+        import_files(pool, files[:2], "run", **how)
+    import_files(pool, files[:2], "run", drop=["written"], **how)
     assert pool.open("run/v")[:].tolist() == [1, 1, 2, 2, 2]
-    import_files(pool, files[2:], "run", along="time", overlap="last", append=True)
+    import_files(pool, files[2:], "run", drop=["written"], append=True, **how)
     assert pool.open("run/v")[:].tolist() == [3, 3, 3, 2, 2]
+
+
+@pytest.mark.filterwarnings("ignore:.*goes backwards", "ignore:.*jumps")
+@pytest.mark.parametrize("since", ["midnight", "launch"])
+@pytest.mark.parametrize("by", ["date", "name"])
+def test_a_count_alone_overwrites_no_other_day(pool, tmp_path, since, by):
+    """ARR9, ARR10."""
+    days = {1: [0, 6, 12, 18], 2: [6, 12, 18]}
+    parts = [run([day] * len(it), it, f"hours since {since}") for day, it in days.items()]
+    if by == "date":
+        parts = [it.assign(date=("time", [f"2000-01-0{n}" for n in it.v.values])) for it in parts]
+    files, how = save(tmp_path, *parts), {"along": "time"} | (BY_NAME if by == "name" else {})
+    if (since, by) == ("midnight", "date"):
+        how["overlap"] = "last"
+    else:
+        with pytest.raises(ValueError, match=r"no label says so|--allow-repeats"):
+            import_files(pool, files, "run", overlap="last", **how)
+        how["allow_repeats"] = since == "launch"
+    import_files(pool, files, "run", **how)
+    assert pool.open("run/v")[:].tolist() == [1] * 4 + [2] * 3
 
 
 def test_cold_starts_of_one_step_a_file_share_their_dates(pool, tmp_path):

@@ -32,6 +32,7 @@ ATTRS = (*CONVERTIBLE, *_MEANING)
 _CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
 _GREGORIAN_START_NS = 2299161 * 86400 * 10**9
 """1582-10-15. From then on, the standard calendar is the proleptic Gregorian one."""
+_DAILY = re.compile(r"midnight|noon|\bday\b|^\s*\d", re.IGNORECASE)
 _DATE = re.compile(r"(?<![\d:.])(?!0000 ?(?:Z|UTC|GMT))\d{4}|\d[-/.]\w+[-/.]\d")
 _UNITS_NS = {
     **{"days": 86400 * 10**9, "hours": 3600 * 10**9, "minutes": 60 * 10**9, "seconds": 10**9},
@@ -88,6 +89,12 @@ class Coding:
         """Whether they count from a date, even an odd one, and not from "midnight" or the like."""
         since = str(self.attrs.get("units")).partition(" since ")[2]
         return self.is_time and bool(_DATE.search(since) or self._clock)
+
+    @property
+    def is_time_of_day(self) -> bool:
+        """Whether they count from "midnight", or from another time that comes each day."""
+        since = str(self.attrs.get("units")).partition(" since ")[2]
+        return self.is_time and not self.has_a_date and bool(_DAILY.search(since))
 
     @property
     def unit_ns(self) -> int | None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date, timedelta
@@ -183,11 +184,35 @@ def identifying(files: Sequence[Mapping[str, Labels]], dim: str) -> list[str]:
         keeps_pace = _keeps_pace([(each[dates[0]], each[counts[0]]) for each in files])
         if keeps_pace and all(_are_distinct(each[dates[0]]) for each in files):
             return [path for path in coordinates if path in dates] or dates + others
-        if keeps_pace is not False:
-            return [path for path in coordinates if path in dates] or dates + counts + others
+        return [path for path in coordinates if path in dates] or dates + counts + others
     times = _numbers_first(times, files[0])
     # A coordinate that is no time may be a mere counter, which starts again in each file.
     return [path for path in coordinates if path in times] or times + coordinates
+
+
+def disagreeing(files: Sequence[Mapping[str, Labels]], dim: str, *, stored: int) -> list[str]:
+    """The paths of dates, and of a count from an event that repeats where those do not, if any.
+
+    Unless the two keep pace, the dates may be the steps' own, or say when each was written. The
+    first `stored` files have been joined already.
+    """
+    paths = identifying(files, dim)
+    counts = [it for it in paths[1:] if files[0][it].coding.is_time and not files[0][it].has_dates]
+    if not counts or not files[0][paths[0]].has_dates or files[0][counts[0]].coding.is_time_of_day:
+        return []
+    pairs = [(each[paths[0]], each[counts[0]]) for each in files]
+    if _keeps_pace(pairs) is not False:
+        return []
+    seen = defaultdict[Any, set[Any]](set)
+    for number, (dates, count) in enumerate(pairs):
+        steps = [
+            (day, n) for day, n in zip(dates.values, count.values, strict=True) if n is not None
+        ]
+        if number >= stored and any(n in seen and day not in seen[n] for day, n in steps):
+            return [paths[0], counts[0]]
+        for day, n in steps:
+            seen[n].add(day)
+    return []
 
 
 def _numbers_first(times: list[str], labels: Mapping[str, Labels]) -> list[str]:

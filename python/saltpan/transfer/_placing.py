@@ -107,6 +107,8 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
         lengths = _lengths(sources, dim)
         placed = [each for each, n in zip(sources, lengths, strict=True) if n is not None]
         paths = _identifying(placed, dim)
+        if dim == lead and not rules.allow_repeats:
+            _check_times_agree(placed, dim)
         is_series = len(rules.along) + len(tiled) == 1 and (
             len({_variables_along(each, dim) for each in placed if not each.is_stored}) == 1
         )
@@ -203,26 +205,37 @@ def _identifying(sources: Sequence[Summary], dim: str) -> list[str]:
     return paths
 
 
+def _check_times_agree(sources: Sequence[Summary], dim: str) -> None:
+    stored = sum(each.is_stored for each in sources)
+    if found := _labels.disagreeing([each.labels[dim] for each in sources], dim, stored=stored):
+        dates, count = found
+        raise ValueError(
+            f"{count!r} repeats from file to file where {dates!r} does not, so it is unclear which "
+            f"steps are the same; if they all differ, pass `--allow-repeats`, and if {dates!r} "
+            f"only says when they were written, import them with `--drop {dates}`"
+        )
+
+
 def _are_one_clock(
     sources: Sequence[Summary], ranks: Mapping[int, int], dim: str, path: str
 ) -> bool:
     """Whether times mean the same in all the files, which their names have ranked.
 
-    Those that count from an event do, unless one goes back to the start, as after each midnight.
+    Those that count from an event do if each file starts and ends later than the one before.
     """
     by_rank = {rank: sources[number].labels[dim][path] for number, rank in ranks.items()}
     stored = [it.labels[dim][path] for it in sources if it.is_stored and path in it.labels[dim]]
     labels = [*stored, *(sources[number].labels[dim][path] for number in ranks)]
     if all(it.has_dates for it in labels):
         return True
-    if not all(it.may_be_times and it.is_numeric for it in labels):
+    if not all(it.may_be_times and it.is_numeric and not it.coding.is_time_of_day for it in labels):
         return False
     if any((np.diff(it.numbers.real) <= 0).any() for it in stored):
         return False
     # An append may give the stored files again.
     files = stored * (len(by_rank) < 2) + [by_rank[rank] for rank in sorted(by_rank)]
-    starts = [it.numbers.real[0] for it in files if len(it.raw)]
-    return all(each > starts[0] for each in starts[1:])
+    spans = [it.numbers.real[[0, -1]] for it in files if len(it.raw)]
+    return all((b > a).all() for a, b in pairwise(spans))
 
 
 def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bool) -> bool:
@@ -244,13 +257,16 @@ def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bo
 def _check_is_no_restart(sources: Sequence[Summary], dim: str, path: str) -> None:
     """Raises if numbers that do not count on may still be one clock, which a restart has set back.
 
-    They count within each file if one goes back to the first one's start, or if all end alike.
+    They count within each file if one goes back to the first one's start, or if they may be hours
+    of the day, and all end alike.
     """
     labels = [each.labels[dim][path] for each in sources]
     if not all(it.is_numeric for it in labels):
         return
     files = [it.numbers.real for it in labels if len(it.raw)]
-    if len({it[-1] for it in files}) < 2 or any(it[0] <= files[0][0] for it in files[1:]):
+    may_be_days = not labels[0].coding.is_time or labels[0].coding.is_time_of_day
+    end_alike = may_be_days and len({it[-1] for it in files}) < 2
+    if end_alike or any(it[0] <= files[0][0] for it in files[1:]):
         return
     numbers = np.concatenate(files)
     if all((np.diff(it) > 0).all() for it in files) and len(np.unique(numbers)) < len(numbers):
