@@ -195,6 +195,39 @@ def test_an_early_thread_that_waits_for_all_signals_may_use_a_view(stand_ins, mo
     assert finish(stand_ins.start(0, code, preload=False)) == "SIGUSR1 0"
 
 
+_WAITING_THREAD = """
+    import concurrent.futures, ctypes, os, pathlib, signal, threading, time
+    libc, every = ctypes.CDLL(None), ctypes.create_string_buffer(b"\\xff" * 128)
+    sys.argv[1] == "memset" or libc.sigfillset(every)
+    sys.argv[1] == "setuid" and os.setuid(65534)
+    thread, got = concurrent.futures.ThreadPoolExecutor(1), ctypes.c_int()
+    own = thread.submit(threading.current_thread).result()
+    status = pathlib.Path(f"/proc/self/task/{own.native_id}/status")
+    thread.submit(libc.pthread_sigmask, int(signal.SIG_BLOCK), every, None).result()
+    waiting = thread.submit(libc.sigwait, every, ctypes.byref(got))
+    while int(status.read_text().split("SigBlk:")[1].split()[0], 16) >> (signal.SIGSEGV - 1) & 1:
+        time.sleep(0.01)
+    with pool.open("a").read() as x:
+        time.sleep(0.2)
+        signal.pthread_kill(own.ident, signal.SIGUSR1)
+        waiting.result()
+        print(got.value if sys.argv[2] == "signal" else thread.submit(x.item, 1 << 34).result())
+"""
+
+
+def test_a_thread_that_waits_for_every_bit_gets_no_signal_of_the_library(stand_ins, monkeypatch):
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    assert finish(stand_ins.start(0, _WAITING_THREAD, "memset", "signal", preload=False)) == "10"
+
+
+@pytest.mark.open_bug("PRG3")
+@pytest.mark.usefixtures("second_user")
+@pytest.mark.parametrize("case", ["memset", "setuid", "control"])
+def test_any_early_thread_in_sigwait_may_use_a_view(stand_ins, monkeypatch, case):
+    monkeypatch.setenv("SALTPAN_FAULTS", "signal")
+    assert finish(stand_ins.start(0, _WAITING_THREAD, case, "view", preload=False)) == "0"
+
+
 def test_an_early_timer_may_use_a_view_and_all_threads_still_change_user(run_c):
     source = r"""
         static void report(union sigval unused) { exit(!printf("%d\n", fault())); }

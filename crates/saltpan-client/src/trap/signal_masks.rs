@@ -56,7 +56,12 @@ fn blocks_faults(thread: u32) -> bool {
     };
     let shown = || u64::from_str_radix(&field("SigBlk:"), 16).unwrap_or(0);
     // The thread may begin or end a wait between two looks.
-    let blocked = shown() | awaited(thread).unwrap_or(0) | shown();
+    let (before, awaited) = (shown(), awaited(thread).unwrap_or(0));
+    // A set that `memset` has filled has our signal too, and the program would get it as its own.
+    if awaited & (1 << (SIGSETXID - 1)) != 0 {
+        return false;
+    }
+    let blocked = before | awaited | shown();
     blocked & (1 << (libc::SIGSEGV - 1)) != 0 && !field("Name:").starts_with("saltpan-")
 }
 
