@@ -410,7 +410,7 @@ A model that wrote neither change checked them.
 
 The same model then changed the judge's rule for rewritten datasets and the gardener's model, for [two false alarms](two-alarms-of-the-record.md). Nobody else has checked those.
 
-## From `ee219fba` to `be0dbd03`
+## From `ee219fba` to `ee55ca7c`
 
 A model that wrote none of these changes read every line that they removed from a test. It ran the tests of late appends, undone changes, restores into copies and misleading advice with the fixes, but none without.
 No limit, timing, workload or seed of an existing fault test was eased.
@@ -425,3 +425,7 @@ No limit, timing, workload or seed of an existing fault test was eased.
 | The tests of APP7, APP10, DRN1, DRN2, DSF5, DSF6 and LBL2 | They lost their marks. What remains of DSF5 has a new test. | Stricter |
 | The way back from an upgrade; a new leader's retirement of a node; `ONCE_FAILED`; older backups in their own pool; masked assignments | Each gained cases or an assertion. | Stricter |
 | A template's backup; the raw greetings; `batch_ends.rs` | A constant's name, the protocol's number, and a helper's result | As strict |
+| `test_a_rename_over_an_array_is_taken_back_as_the_runbook_says` (LDR3) | The runbook's script runs without `sh -e`, and first with a backup that fails. | Stricter. Only its earlier form was run. |
+| `the_names_of_a_tree_stay_as_they_are_until_it_has_been_freed` | A `chmod` within the tree must now wait. The `chmod` that must not wait is of a sibling, and no longer of the parent. | Stricter on the leak. **Less is covered**: it no longer says whether the parent's `chmod` waits. |
+| `test_the_date_of_writing_does_not_outweigh_a_count` | It expects a refusal, and succeeds only with `drop`. | As strict on the values. **It asks less**: an import that it required to work is now refused. |
+| A worker whose parent has gone; the missing wrappers; `test_unfreed_groups.py`; LNC2's test | A further case; a cleaner environment; code moved to a helper or a constant | As strict |
