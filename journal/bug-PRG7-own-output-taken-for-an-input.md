@@ -1,4 +1,4 @@
-# PRG7: a job's own output was taken for a changed input (partly open)
+# PRG7: a job's own output was taken for a changed input (open)
 
 **Found by** an independent tester (a model), in the [fix of KN47](bug-KN47-listings-and-compiled-reads.md).
 
@@ -6,10 +6,10 @@
 
 **Cause.** Listings and the reads of compiled code had become inputs, whoever changed them.
 
-**Fix.** That is undone for a listing to which the rank adds a name, and for such a file that steps write. The step commits the exemption among the job's own changes.
+**What was tried.** A listing to which the rank added a name was exempted, and so was a file that compiled code read between the steps that made and filled it.
+That caused [RST2](bug-RST2-listing-exempted-by-an-unlisted-name.md) and [RST3](bug-RST3-input-made-by-an-earlier-step.md). With those mended, a job that lists `in/*.npy` and saves `in/NAME_anom.npy` still took its own outputs for inputs at a restart, and exited with 0.
 
-**Tests.** `jobs/test_inputs.py`: "folder that steps add to", "pattern that steps add to", "group that the job adds to" and "header of an output".
+**Why that was undone.** A program that filters the names makes the same calls as one that uses them all, so no exemption can tell them apart. A refusal that names the listing is better than a wrong answer.
+Giving a restart the first run's names would serve both, but the record has only their digest.
 
-**Cost.** An answer that does depend on such a listing is wrong again in silence. It is listed under KN47, with a test. Filtering the names and counting them make the same calls.
-
-**What is left.** The record has only a digest of the names. So a name that an uncommitted step added cannot be told from another program's, and that restart is still refused.
+**Tests.** `jobs/test_inputs.py::a_job_may_look_at_what_it_later_adds_to` is expected to fail. `a_listing_that_steps_add_to_gives_no_mixed_answer` guards the other side.

@@ -6,8 +6,6 @@
 
 **Cause.** The match of a new name against a listing ignored its kind, hidden names and the parts after `**`.
 
-**Fix.** A folder is listed again by the program's own call, and must then have the name. The pool's arrays and groups are told apart.
+**Fix.** The exemption was first narrowed, and then undone.
 
 **Test.** `test_a_name_that_a_listing_leaves_out_does_not_exempt_it`.
-
-**Cost.** Up to 16 further listings of such a folder.

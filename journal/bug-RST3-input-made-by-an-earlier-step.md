@@ -6,8 +6,6 @@
 
 **Cause.** Any step's write exempted a file that compiled code read.
 
-**Fix.** Steps must have written it both before the read and after it.
+**Fix.** The exemption was first narrowed, and then undone.
 
 **Tests.** `test_a_file_that_only_an_earlier_loop_wrote_is_an_input`, `test_a_first_value_is_not_read_from_a_file_that_steps_save_to`.
-
-**Cost.** A job that reads only the header of a given file, which its steps fill, stays refused (PRG7).

@@ -19,7 +19,7 @@ from saltpan import _access, _dask, _encoding, _html, _native
 from saltpan._client import Client
 from saltpan._fencing import unless_given_up
 from saltpan._node import Pin
-from saltpan._restarts.listings import note_created, note_names
+from saltpan._restarts.listings import note_names
 from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
 from saltpan.account import Account
@@ -143,9 +143,7 @@ class Pool(Client):
             "storage": _encoding.encode_attrs(storage) if storage else "",
         }
         mode = None if mode is None else _access.checked_mode(mode)
-        info = self._connection().create(json.dumps(spec), mode)
-        note_created(name, is_group=False)
-        return Array(self, info)
+        return Array(self, self._connection().create(json.dumps(spec), mode))
 
     def create_group(
         self,
@@ -168,7 +166,6 @@ class Pool(Client):
         texts = _encoding.encode_attrs(attrs or {}), "{}"
         _dask.check_not_given_up()
         info = self._connection().create_group(_checked_name(name), *texts, mode, bool(exist_ok))
-        note_created(name, is_group=True)
         return Group(self, info)
 
     def open(self, name: str) -> Array:

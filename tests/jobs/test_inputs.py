@@ -110,24 +110,6 @@ SAME = {
     "name in a listing": job(
         "pass", "x = 1\nif name + '2' not in pool.list(home): pool.create(name + '2', 1)"
     ),
-    "folder that steps add to": adding(
-        "os.makedirs(home, exist_ok=True); x = sum('csv' in it for it in os.listdir(home))",
-        "np.save(f'{home}/{step.number}', 1)",
-        "x",
-    ),
-    "pattern that steps add to": adding(
-        "import glob; glob.glob(home + '-*.npy')", "np.save(f'{home}-{step.number}', 1)", "1"
-    ),
-    "group that the job adds to": job(
-        "pass", "x = sum('rate' in it for it in pool.list(home)); pool.create(home + '/mean', 1)"
-    ),
-    "header of an output": adding(
-        "import netCDF4\n"
-        "for step in team.once(): netCDF4.Dataset(home, 'w').close()\n"
-        "with netCDF4.Dataset(home) as given: x = len(given.groups)",
-        "with netCDF4.Dataset(home, 'a') as nc: nc.last = step.number",
-        "x",
-    ),
     "repeatable": job(WRITE, "with team.repeatable(): x = min(rate[0], 1.0)"),
     "written by the job": job("pass", "with team.repeatable(): rate[:] = 2\nx = rate[:].sum()"),
     "set if missing": job(
@@ -259,10 +241,37 @@ def test_a_folder_that_steps_take_names_from_gives_no_mixed_answer(stand_ins, po
     assert trials(stand_ins, program)[0].refusals()
 
 
-@pytest.mark.open_bug("KN47")
 def test_a_listing_that_steps_add_to_gives_no_mixed_answer(stand_ins, pool):
     listed = "os.makedirs(home, exist_ok=True); x = len(os.listdir(home))"
     trials(stand_ins, adding(listed, "np.save(f'{home}/{step.number}', 1)", "x"))[0].refusals()
+
+
+OWN_OUTPUTS = {
+    "folder that steps add to": adding(
+        "os.makedirs(home, exist_ok=True); x = sum('csv' in it for it in os.listdir(home))",
+        "np.save(f'{home}/{step.number}', 1)",
+        "x",
+    ),
+    "pattern that steps add to": adding(
+        "import glob; glob.glob(home + '-*.npy')", "np.save(f'{home}-{step.number}', 1)", "1"
+    ),
+    "group that the job adds to": job(
+        "pass", "x = sum('rate' in it for it in pool.list(home)); pool.create(home + '/mean', 1)"
+    ),
+    "header of an output": adding(
+        "import netCDF4\n"
+        "for step in team.once(): netCDF4.Dataset(home, 'w').close()\n"
+        "with netCDF4.Dataset(home) as given: x = len(given.groups)",
+        "with netCDF4.Dataset(home, 'a') as nc: nc.last = step.number",
+        "x",
+    ),
+}
+
+
+@pytest.mark.open_bug("PRG7")
+@pytest.mark.parametrize("case", OWN_OUTPUTS)
+def test_a_job_may_look_at_what_it_later_adds_to(stand_ins, pool, case):
+    assert trials(stand_ins, OWN_OUTPUTS[case])[0].refusals() == []
 
 
 @pytest.mark.open_bug("PRG7")

@@ -74,7 +74,6 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(team::file_events, module)?)?;
     module.add_function(wrap_pyfunction!(team::file_log_variable, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_pin, module)?)?;
-    module.add_function(wrap_pyfunction!(team::is_output, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_input, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_own_input, module)?)?;
     module.add_function(wrap_pyfunction!(team::watches_inputs, module)?)?;

@@ -204,17 +204,10 @@ pub fn note_input(what: &str, digest: u64) {
     team::note_input(what, digest);
 }
 
-/// Whether this rank's steps have written a file.
+/// The program has itself made such an input.
 #[pyfunction]
-pub fn is_output(path: std::path::PathBuf) -> bool {
-    team::is_output(&path)
-}
-
-/// The program has itself made such an input, or added its output to one.
-#[pyfunction]
-#[pyo3(signature = (what, *, is_output = false))]
-pub fn note_own_input(what: &str, is_output: bool) {
-    team::note_own_input(what, is_output);
+pub fn note_own_input(what: &str) {
+    team::note_own_input(what);
 }
 
 /// The program is about to enter a loop. Its snapshots have these arrays and groups.

@@ -47,8 +47,6 @@ _made: set[str] = set()
 _changed: set[str] = set()
 """Those that the log shows it, or a child, to have written outside the steps."""
 _written: dict[str, bool] = {}
-_logged_outputs: set[str] = set()
-"""Those that steps have written, and that only compiled code or a child has then read."""
 _is_in_loop, _left_loop_ns = False, 0
 
 
@@ -145,12 +143,7 @@ def enter_loop() -> Stretch:
 def end_step() -> None:
     """A step is about to commit. Whether a restart would lose its output is judged in Rust."""
     buffers.flush()
-    changed = {path for kind, path, _, _ in _native.file_events() if kind != "Read"}
-    listings.note_written(changed)
-    # A file that steps make and then fill is no input, although a library reads its layout.
-    for path in _logged_outputs & changed:
-        _logged_outputs.remove(path)
-        _native.note_own_input(f"the file {path!a}", is_output=True)
+    _native.file_events()
 
 
 def leave_loop() -> None:
@@ -162,13 +155,12 @@ def leave_loop() -> None:
 
 def _note_logged() -> None:
     """Add what compiled code and child processes have done since the last loop."""
-    read, made = {}, set()
+    read = {}
     for kind, given, before, is_repeatable in _native.file_events():
         if not (path := _followed(given)):
             continue
         if kind != "Read" and len(_changed) < _MAX_NOTED:
             _changed.add(path)
-            made.add(path)
         if is_repeatable:
             if kind in ("Anew", "Make", "Write"):
                 _native.note_own_input(f"the file {path!a}")
@@ -179,8 +171,6 @@ def _note_logged() -> None:
     # libnetcdf reads a file's first bytes before it opens it for writing.
     _logged.update(read.keys() - _read.keys())
     _read.update({path: read[path] for path in read.keys() - _changed - _made})
-    _logged_outputs.update(filter(_native.is_output, _logged & _read.keys()))
-    listings.note_written(made)
 
 
 def _await_later_dates(than_ns: int) -> None:

@@ -203,11 +203,9 @@ pub fn note_input(what: &str, digest: u64) {
     inputs::note_value(what.into(), digest, inputs::digest(&what));
 }
 
-/// The program has itself made such an input, by a change that it has called repeatable. Or it
-/// `is_output`: the job adds to it later, so that no restart can find it as it was.
-pub fn note_own_input(what: &str, is_output: bool) {
-    let stretch = if is_output { 0 } else { overtaking::loops() };
-    inputs::note_own_change(inputs::digest(&what), stretch);
+/// The program has itself made such an input, by a change that it has called repeatable.
+pub fn note_own_input(what: &str) {
+    inputs::note_own_change(inputs::digest(&what), overtaking::loops());
 }
 
 /// The program has taken a nameless snapshot. Gives its place, if reads through it are to be watched.

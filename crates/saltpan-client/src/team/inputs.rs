@@ -90,7 +90,7 @@ pub(super) struct Opening {
     /// The attributes that the stretch before that loop has read, with their values.
     attributes: BTreeMap<u64, u64>,
     /// What the job changes outside its steps, with the first stretch that does. The program has
-    /// said that such a change may be repeated. An input that the job adds its outputs to has stretch 0.
+    /// said that such a change may be repeated.
     changes: BTreeMap<u64, u64>,
 }
 
@@ -108,15 +108,6 @@ impl Opening {
             part.changes.iter().for_each(|(&key, &it)| add(&mut next.changes, key, it));
         }
         (!next.attributes.is_empty() || next.changes != self.changes).then_some(next)
-    }
-
-    /// This one, with the changes in the ranks' parts of a step. `None` if it has them all.
-    pub fn and_changes<'a>(&self, parts: impl Iterator<Item = &'a Self>) -> Option<Self> {
-        let mut changes = parts.flat_map(|it| &it.changes).peekable();
-        changes.peek()?;
-        let mut next = self.clone();
-        changes.for_each(|(&key, &it)| add(&mut next.changes, key, it));
-        (next != *self).then_some(next)
     }
 
     fn explains(&self, change: u64, stretch: u64) -> bool {

@@ -49,7 +49,6 @@ pub use self::guard::{
     end_repeatable, note_attribute_change, note_input, note_own_input, note_pin, watches_inputs,
 };
 pub use self::inputs::{Pinned, set_pinned};
-pub use self::outputs::is_output;
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;
 pub use self::steps::{Step, Variables};

@@ -171,11 +171,6 @@ pub(super) fn recorded() -> Outputs {
     local().outputs.clone()
 }
 
-/// Whether this rank's steps have written a file, in this attempt or an earlier one.
-pub fn is_output(path: &Path) -> bool {
-    local().outputs.0.contains_key(path.as_os_str())
-}
-
 /// Whether the program may have a file of its own open for writing.
 pub(super) fn may_hold_files() -> bool {
     let local = caught_up();

@@ -462,11 +462,6 @@ impl Steps {
                 let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
                 let reads = (&self.watch.past, &self.watch.changes, &self.watch.targets);
                 checkpoint::stage(pool, (fence.record, batch.id()), progress, reads, &states)?;
-                if let Some(opening) = self.opening.and_changes(votes.iter().map(|it| &it.opening))
-                {
-                    checkpoint::stage_opening(pool, (fence.record, batch.id()), &opening)?;
-                    self.opening = opening;
-                }
             }
             self.commit(pool, &batch)?;
         } else if progress.steps >= self.count {
