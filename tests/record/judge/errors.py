@@ -53,7 +53,10 @@ class Errors(Trees):
                 )
                 self.expect(self.may_be_missing(op), [24, 45], kind, op)
             if re.search(REWRITTEN, op.get("error", "")) and op["t1"] < self.destroyed:
-                self.expect(self.crosses_a_rewrite(op), [24, 45], "missed what was there", op)
+                is_append = op["kind"] == "dataset" and "region" not in op["way"]
+                # Appends take turns, unless a fault frees their lock.
+                is_due = self.crosses_a_rewrite(op) and not (is_append and self.is_in_lull(op))
+                self.expect(is_due, [24, 45], "missed what was there", op)
             if result == "InDoubt":
                 spans = self.events["doubted"]
                 is_due = any(e["t0"] <= op["t1"] and op["t0"] <= e["t1"] for e in spans)
