@@ -33,7 +33,7 @@ PROTOCOL = int(re.search(r"PROTOCOL: u32 = (\d+)", _LOCAL_RS.read_text())[1])
 _CONSOLE = r"""
 import ctypes, mmap, os, resource, socket, struct, sys, threading, time, traceback
 import concurrent.futures.thread, encodings.idna, hashlib, json, select
-import numpy as np, saltpan, saltpan.housekeeping
+import numpy as np, numpy.ma, saltpan, saltpan.housekeeping
 {imports}
 os.setgroups([]); os.setgid({uid}); os.setuid({uid}); os.umask({umask})
 ctypes.CDLL(None).prctl(4, 1)

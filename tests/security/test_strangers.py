@@ -490,9 +490,18 @@ def having_left(be, stand_ins):
         yield stand_ins.connect(1)
 
 
+LIBRARY = str(Path(saltpan.__file__).parent / "lib/libsaltpan.so")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def _library_is_loaded() -> None:
+    """The other users may not be able to read the checkout."""
+    ctypes.CDLL(LIBRARY)
+
+
 def create_in_c(stand_ins, name):
     """Raises like the Python call."""
-    library = ctypes.CDLL(str(Path(saltpan.__file__).parent / "lib/libsaltpan.so"))
+    library = ctypes.CDLL(LIBRARY)
     handle, array, shape = ctypes.c_void_p(), ctypes.c_void_p(), (ctypes.c_int64 * 1)(2)
     assert not library.saltpan_connect_to(bytes(stand_ins.dir), 1, ctypes.byref(handle))
     status = library.saltpan_create(handle, name.encode(), b"f8", 1, shape, 0, ctypes.byref(array))
