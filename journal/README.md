@@ -952,6 +952,69 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [PRG1](bug-PRG1-a-step-on-all-rows.md) | In C, a step on a range of all rows made it empty |
 | [PRG12](bug-PRG12-a-digest-for-a-result.md) | `allreduce` gave a rank a digest for its result |
 | [PRG2](bug-PRG2-a-stale-typemap.md) | A nested datatype got another type's layout |
+| [APP10](bug-APP10-bad-disk-under-a-temporary.md) | A bad disk under spilled memory ended a job |
+| [APP7](bug-APP7-failed-reads-ended-a-job.md) | A job ended when one node's reads failed (fixed in part) |
+| [ARR1](bug-ARR1-counts-and-dates-of-writing.md) | A date of writing hid a restart's repeats |
+| [ARR2](bug-ARR2-cold-starts-of-one-step-a-file.md) | A date that two cold starts shared was stored twice |
+| [ARR3](bug-ARR3-names-refused-or-misordered.md) | Well-ordered names were refused, and others are misordered (fixed in part) |
+| [ARR4](bug-ARR4-named-appends-of-a-count.md) | Named appends of "seconds since start" lost their labels (fixed in part) |
+| [ARR6](bug-ARR6-the-whole-pool-as-a-tree.md) | `open_datatree("/")` raised `NotFound` |
+| [ARR9](bug-ARR9-a-count-merged-other-days.md) | A count from an event merged different days again |
+| [CHK10](bug-CHK10-a-twin-took-an-arrays-snapshots.md) | A restored twin takes over an array's snapshots (open) |
+| [DRN1](bug-DRN1-second-drain-under-a-new-leader.md) | A new leader ended a second drain under a reader |
+| [DRN2](bug-DRN2-status-did-not-name-the-protocol.md) | `status` did not name another protocol as the cause |
+| [DSF5](bug-DSF5-patterns-and-parallel-opening.md) | A forgotten name dropped files, and `parallel=True` found no dataset (fixed in part) |
+| [DSF6](bug-DSF6-sparse-coordinate-had-no-checksum.md) | A variable was not restored beside its mostly unwritten coordinate |
+| [HIS1](bug-HIS1-rank-on-a-stopping-node.md) | A rank was blamed for a node that was stopping |
+| [JOB50](bug-JOB50-launchers-took-turns.md) | Two launchers took a job from each other until it ended |
+| [JOB51](bug-JOB51-launcher-without-a-node.md) | A launcher without a node waited for ever, or reported success |
+| [KN14](bug-KN14-restart-while-ranks-fetch-their-memory.md) | A restart broke a team whose ranks were fetching their shared memory (fixed in part) |
+| [KN5](bug-KN5-veto.md) | A delayed write landed after `compute` had raised on a cluster (fixed in part) |
+| [LDR1](bug-LDR1-chmod-missed-an-unfreed-group.md) | `chmod` just after a large restore left snapshots open |
+| [LDR2](bug-LDR2-parts-starved-a-batchs-end.md) | Parts that kept coming starved a batch's end |
+| [LDR3](bug-LDR3-steps-went-on-after-a-failed-backup.md) | The runbook's steps went on after a failed backup |
+| [LDR4](bug-LDR4-sigwait-got-the-librarys-signal.md) | `sigwait` returned the library's own signal |
+| [LOG1](bug-LOG1-three-holders-away-for-seconds.md) | Three nodes that were away for seconds killed every reader of a view |
+| [LOG2](bug-LOG2-a-restart-at-a-full-share.md) | A clean restart killed a program whose user had filled their share of the flash |
+| [LOG3](bug-LOG3-frozen-pool-ended-a-job.md) | A job ended after all its pool's nodes were paused |
+| [OPR1](bug-OPR1-backup-kept-a-groups-former-owner.md) | A backup of a snapshot gave a group back to its former owner |
+| [OPR2](bug-OPR2-old-jobs-over-restored-arrays.md) | A job of 0.3.0 is carried on over a restored array (open) |
+| [OPR3](bug-OPR3-a-reused-name-inherited-an-unfreed-group.md) | What took a large deleted group's name inherited its snapshots |
+| [OPR4](bug-OPR4-healthy-with-full-drives.md) | `status` says `healthy` while other files fill the drives (open) |
+| [OPR5](bug-OPR5-a-restore-showed-a-new-owner-old-values.md) | A restore showed a new owner old values (open for restores in place) |
+| [OPR6](bug-OPR6-a-new-owners-write-opens-old-versions.md) | A new owner's first write opens old versions (open) |
+| [OPR7](bug-OPR7-a-rewrite-is-taken-for-a-restore.md) | A rewrite is taken for a restore (open) |
+| [OPR8](bug-OPR8-old-libraries-were-accepted.md) | Programs of an earlier build were not turned away |
+| [PRG10](bug-PRG10-steps-that-the-launcher-missed.md) | A job with committed steps was said to have begun none |
+| [PRG11](bug-PRG11-workers-of-a-rank.md) | A rank's workers escaped its rules (partly open) |
+| [PRG3](bug-PRG3-thread-in-sigwait.md) | A thread that was in `sigwait` died at its first fault (fixed in part) |
+| [PRG4](bug-PRG4-overwritten-outputs.md) | A restart overwrote the output of committed steps |
+| [PRG5](bug-PRG5-buffered-and-mapped-outputs.md) | Output that had not moved a file's date was lost (partly open) |
+| [PRG6](bug-PRG6-folder-cleared-by-another-rank.md) | One rank cleared the output of another |
+| [PRG7](bug-PRG7-own-output-taken-for-an-input.md) | A job's own output was taken for a changed input (open) |
+| [PRG8](bug-PRG8-false-alarms-about-outputs.md) | False alarms about output files (partly open) |
+| [PRG9](bug-PRG9-scattered-array-updated-twice.md) | A repeated task updated twice through a scattered array |
+| [RBK7](bug-RBK7-last-machine-drained.md) | A team job failed when its last machine was drained |
+| [REC30](bug-REC30-a-batch-ended-beside-its-append.md) | A batch that ended beside its append missed a write to the appended rows |
+| [RST1](bug-RST1-shorter-file-of-an-uncommitted-step.md) | A file that an uncommitted step left shorter counted as lost |
+| [RST2](bug-RST2-listing-exempted-by-an-unlisted-name.md) | A name that a listing never has exempted it |
+| [RST3](bug-RST3-input-made-by-an-earlier-step.md) | An input that an earlier step made was never compared |
+| [RST4](bug-RST4-steps-that-go-back-to-a-record.md) | A step that first goes back to an earlier record is refused (open) |
+| [RST5](bug-RST5-records-written-outside-the-steps.md) | A record after a skipped loop overwrote the steps' (partly open) |
+| [RST8](bug-RST8-file-put-away-under-another-name.md) | A file that was put away counted as lost |
+| [USE1](bug-USE1-in-place-operator-on-a-handle.md) | `temp -= climatology` wrote nothing |
+| [USE3](bug-USE3-pattern-of-several-groups.md) | `--from-name` ordered files by the last of several groups |
+| [USE4](bug-USE4-fromfile-ignores-errors.md) | `np.fromfile` gives values for a mounted file's lost bytes (open) |
+| [USE5](bug-USE5-counts-since-an-event.md) | "minutes since simulation start" made different days one step |
+| [USE6](bug-USE6-counter-of-longer-strides.md) | A counter of 0, 24, 48 hid a repeated date |
+| [USE7](bug-USE7-names-out-of-order.md) | `--from-name` put 0.5 before 0.25 |
+| [USE8](bug-USE8-scalar-bytes-from-zarr.md) | A scalar byte string from Zarr could not be exported to netCDF-4 |
+| [VW24](bug-VW24-a-stop-just-after-a-fork.md) | A child died if its node stopped just after the fork |
+| [XR31](bug-XR31-restart-that-ends-early.md) | A restart that ended early was stored twice |
+| [XR45](bug-XR45-import-of-an-open-file-crashed.md) | Importing a file that the program had open crashed |
+| [XR46](bug-XR46-masks-in-deques-and-attributes.md) | A deque, an attribute or a fill value stored what was under a mask |
+| [XR47](bug-XR47-setdefault-overwrote.md) | `attrs.setdefault` overwrote another handle's value |
+| [XR48](bug-XR48-create-gave-another-array.md) | `create` gave the array that had replaced its own |
 
 The designs and checks that several of them share:
 
@@ -1005,3 +1068,8 @@ The designs and checks that several of them share:
 - [Refusals that remain, and leads in the core](refusals-that-remain.md)
 - [Restores that a limit still refuses, and two leads about operators' commands](restores-and-limits-left-open.md)
 - [Failures that had no known cause](unexplained-failures.md)
+- [Leads on drives and the drain hook](leads-on-drives.md)
+- [Leads on launchers](leads-on-launchers.md)
+- [Tests for six bugs that had none](showing-six-admitted-bugs.md)
+- [The first testers' scripts, run again](the-first-testers-scripts-again.md)
+- [Two alarms of the record checker](two-alarms-of-the-record.md)

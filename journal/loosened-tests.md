@@ -408,7 +408,8 @@ A model that wrote neither change checked them.
 | `test_a_partly_written_array_comes_back_at_about_its_size`, after `b1582f96` undid the fix | Stricter than before the fix: the same bound, and three cases for one. | With `--runxfail`, all three fail on that bound, and the control passes. |
 | `test_the_edges_of_a_field_come_back_to_the_bit` | It came with the fix, and lost its check of the size, which is BAK2 itself. The values are still compared to the bit. | It passes, as does the new test of DSF1. |
 
-The same model then changed the judge's rule for rewritten datasets and the gardener's model, for [two false alarms](two-alarms-of-the-record.md). Nobody else has checked those.
+The same model then changed the judge's rule for rewritten datasets and the gardener's model, for [two false alarms](two-alarms-of-the-record.md). An independent tester (a model) checked those. The model is as strict as before.
+The judge excused an append that another append had crossed, although appends take turns. It now allows that only amid faults.
 
 ## From `ee219fba` to `ee55ca7c`
 
@@ -429,3 +430,5 @@ No limit, timing, workload or seed of an existing fault test was eased.
 | `the_names_of_a_tree_stay_as_they_are_until_it_has_been_freed` | A `chmod` within the tree must now wait. The `chmod` that must not wait is of a sibling, and no longer of the parent. | Stricter on the leak. **Less is covered**: it no longer says whether the parent's `chmod` waits. |
 | `test_the_date_of_writing_does_not_outweigh_a_count` | It expects a refusal, and succeeds only with `drop`. | As strict on the values. **It asks less**: an import that it required to work is now refused. |
 | A worker whose parent has gone; the missing wrappers; `test_unfreed_groups.py`; LNC2's test | A further case; a cleaner environment; code moved to a helper or a constant | As strict |
+
+PRG7's fix was then undone. Its four passing cases are expected failures again, and the test that a listing gives no mixed answer has lost its mark.

@@ -24,6 +24,12 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `bb549999` | The fixes of imports, the mount and backups | 30 | DSF | 2 | 0 | 0 | 0 | 4 | 5 | 1 |
 | `351ab64f` | The fixes of the core and of drains | 16 | DRN | 0 | 0 | 0 | 1 | 1 | 1 | 1 |
 | Before `351ab64f` | The fixes of jobs and programs | 20 | PRG | 3 | 5 | 0 | 1 | 3 | 4 | 6 |
+| `ee219fba` | The core, by a recorded check | 54 | LOG | 0 | 0 | 0 | 3 | 1 | 0 | 4 |
+| `ee219fba` | Python, C, Fortran, MPI, imports and the mount | 58 | USE | 1 | 6 | 0 | 0 | 1 | 0 | 4 |
+| `ee219fba` | Upgrades, backups, rights and drives | 58 | OPR | 1 | 1 | 4 | 0 | 2 | 3 | 4 |
+| `2b96f362` | The fixes of jobs | 29 | RST | 2 | 3 | 0 | 0 | 4 | 6 | 3 |
+| `2b96f362` and after | The fixes of imports, Dask and the Python API | 24 | ARR | 2 | 5 | 0 | 1 | 2 | 6 | 3 |
+| `2b96f362` | The fixes of the core and the operator's tools | 28 | LDR | 1 | 0 | 1 | 1 | 1 | 3 | 1 |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
@@ -34,16 +40,26 @@ and showed only CHK4. Its tester's six finds came from reading. Two runs of 80 s
 The third had twelve seeds, three users, 290 faults and about 30,000 confirmed calls, from C, Fortran, Python, MPICH, Open MPI and Dask. It lost nothing, and gave no wrong answer.
 It did not reach spills, quotas, disk errors, rebuilds, imports, mounts or upgrades. Its one violation, in seed 9111, was [LOG1](bug-LOG1-three-holders-away-for-seconds.md).
 
+The fourth had 28 runs, about 1,185 faults and 66,000 confirmed calls. It reached spills, quotas, disk errors, power cuts of ext4, rebuilds, imports, mounts and an upgrade from format 8. It lost nothing, and gave no wrong value.
+It did not reach memory caps, `doubts undo`, rebuilds that lose commits, or silences of over five minutes.
+
 At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, as [any record without its audit does](unexplained-failures.md#the-record-of-an-upgrade), and was deleted. The whole run with that seed passed.
 
 No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNX2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
 Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.
-Nor has any tried those of RBK3, RBK8, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, OPS21, or the DSF and PRG finds.
+Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JOB50, RBK7, LOG3, LDR4 or RST5.
 
 ## Leads that nobody has followed
 
 Each was seen once, or comes from reading.
 
-- `Drives::check` goes by mtime, and may advise a stale replica once the newer first drive has been emptied. `lacks_holders` does not see a failed drive on a holder that stays up.
-- If Slurm's prolog cannot cancel a drain, the hook may take Slurm's resulting drain for an operator's. No alert covers `flash_drives_failed`.
-- `status` said `healthy` while root got `NoSpace`. `git describe --dirty` makes a work tree an input of a job.
+- `git describe --dirty` makes a work tree an input of a job.
+- `attrs["h"].append(x)` changes only a copy. A custom sequence class drops masks. A Dask actor's append is repeated when its parent task is retried.
+- Computing a copy of a failed delayed write at once sometimes raises `Unavailable`.
+- Appending another NEMO tile that has no coordinates is accepted with a general warning.
+- With two million Python objects, a step that leaves a new file open took 222 ms, against 1.5 ms before files were looked for.
+- `doctor` may pass a dead XFS drive. Without the systemd unit, an unmounted drive's folder is made again on the root file system. A node whose drives have all failed still counts as capacity.
+- A backup of the whole pool has no job records, so `--name` probably starts a job again after its restore.
+- `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
+- A threaded C program that forks was once killed for memory, on a node of 256 MiB under faults.
+- A clean restart may lose a written view's last bytes if the whole pool's flash is full.
