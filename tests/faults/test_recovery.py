@@ -26,14 +26,14 @@ _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
 
 
 @contextlib.contextmanager
-def machines(size: int) -> Iterator[Cluster]:
-    """A healthy pool, run as real machines run it."""
+def machines(size: int, later: frozenset[int] = frozenset()) -> Iterator[Cluster]:
+    """A healthy pool, run as real machines run it. The nodes in `later` have yet to be started."""
     with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir=_ROOT) as dir:
         os.chmod(dir, 0o755)
         cluster = Cluster(Path(dir), size, None, None, ["256MiB"], "striped")
         try:
-            cluster.start(*cluster.nodes)
-            wait_until(cluster.is_protected, "the pool to form")
+            cluster.start(*(node for node in cluster.nodes if node not in later))
+            wait_until(lambda: cluster.is_protected(later), "the pool to form")
             yield cluster
         finally:
             cluster.stop()
@@ -265,6 +265,40 @@ def test_a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_sinc
             once_available(lambda: store(trial, 0, "a", noise(2, 100)))
         original.start(*copied)
         assert not differences(contents(original, missing, saved), saved)
+
+
+@pytest.mark.open_bug("REC31", shows="often")
+@pytest.mark.parametrize("case", ["missed a new node", "saved no members", "control"])
+def test_a_copy_does_not_capture_a_node_that_lacks_some_members(case):
+    """The node refuses only the callers whose addresses it has on record. In the control, the copy
+    is given no address for it."""
+    with machines(7, later=frozenset([6])) as original:
+        saved = noise(0, 100)
+        store(original, 0, "a", saved)
+        missing = min(set(original.nodes) - set(voters_of(original)))
+        copied = [node for node in original.nodes if node != missing]
+        original.kill(missing)
+        if case == "saved no members":  # As if it had been killed before its first save.
+            for file in original.flash(missing).glob("directory/directory-witness-*"):
+                file.write_bytes(b"")
+        original.start(6)
+        once_available(lambda: store(original, 6, "a", saved))
+        original.stop()
+        with copy_of(original, copied) as trial:
+            for node in copied if case == "control" else []:
+                config = trial.dir / "conf" / f"node-{node}.toml"
+                addresses = [f"{it}={trial.address(it)}" for it in copied]
+                subprocess.run([COMMAND, "renumber", "--config", config, *addresses], check=True)
+            trial.start(*copied)
+            for node in copied:
+                once_available(lambda: store(trial, node, "a", noise(1, 100)))  # noqa: B023
+            trial.stop()
+            original.start(missing)
+            trial.start(*copied)
+            once_available(lambda: store(trial, 0, "a", noise(2, 100)))
+            with contextlib.suppress(saltpan.Unavailable):
+                found = saltpan.connect(original.dir, node=missing).open("a")[:]
+                assert np.array_equal(found, saved), "it answers from the copy"
 
 
 # ---- Kernels before 5.9
