@@ -43,3 +43,19 @@ CI runs only some of its roles. With all of them, it objected to three things th
 
 One restore of 248 still differed from that model, on the closed side: 600 for 644. The array had been moved, restored beside itself, deleted and restored again, and the first copy had then been closed and deleted.
 The pool seems to keep that copy as the original's heir. The model was not changed to allow it.
+
+## A corrupt heap in the test of open input files
+
+**Explained: the test runner's fault.** The case `handles of inputs` of `jobs/test_variables.py` once died with `malloc_consolidate(): invalid chunk size`, under heavy load.
+
+`jobs/restarting.py` runs a program in a thread, and called C's `exit` as soon as it had the result. That thread can hold the last reference to the program's globals.
+It then closes the open netCDF file while `exit` shuts HDF5 down. The runner now waits for the thread to end.
+
+The window was widened by a pause of up to 2 ms after the thread's `set_result`:
+
+| Program | Without the wait | With it |
+|---|---|---|
+| The runner's lines and netCDF4, with no saltpan | 53 of 882 died of SIGSEGV, a double free or an invalid `free` | 872 of 872 clean |
+| The test's case | Of 440, one died of SIGSEGV and three printed HDF5's errors | 240 of 240 clean |
+
+glibc's words in the first failure did not recur, and it left no stack, so it is matched by its kind alone.

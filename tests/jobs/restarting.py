@@ -68,8 +68,10 @@ def _run(script: Path, job: int, requeues: int, moments: int) -> tuple[int, str,
         os.environ.update({name: str(value) for name, value in variables.items()})
         vars(builtins).update(moment=_moment, result=lambda it: print(it, flush=True))
         try:
-            # In a new thread, this runner's frames are not among the program's.
-            ThreadPoolExecutor().submit(runpy.run_path, str(script), run_name="__main__").result()
+            # In a new thread, this runner's frames are not among the program's. It must end before
+            # `exit` shuts libraries down, since it may still be closing the program's files.
+            with ThreadPoolExecutor() as thread:
+                thread.submit(runpy.run_path, str(script), run_name="__main__").result()
         except BaseException:
             traceback.print_exc()
             os._exit(1)
