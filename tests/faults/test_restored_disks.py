@@ -281,3 +281,31 @@ def test_a_deletion_that_no_fourth_node_has_recorded_frees_no_shard():
         cluster.start(leader)
         wait_until(cluster.is_protected, "all shards to be found")
         assert np.array_equal(read_once_available(cluster.dir, leader, "a"), data)
+
+
+def test_a_voter_from_a_history_that_was_given_up_joins_the_pool():
+    """Its first request may be made before it has learnt of the pool's history."""
+    with machines(6) as cluster:
+        cluster.start(*cluster.nodes)
+        wait_until(cluster.is_protected, "the pool to start")
+        nodes = sorted(cluster.status(0)["nodes"], key=lambda n: (not n["leader"], not n["voter"]))
+        lost, *followers = (node["id"] for node in nodes[:3])
+        time.sleep(2)
+        cluster.signal(signal.SIGSTOP, *followers)
+        cluster.kill(*(node["id"] for node in nodes[3:]))
+        for node in followers:
+            shutil.copytree(cluster.flash(node) / "directory", cluster.dir / f"image-{node}")
+        cluster.signal(signal.SIGCONT, *followers)
+        for node in [*followers, lost] * 2:
+            time.sleep(2)
+            cluster.kill(node)
+            cluster.start(node)
+        time.sleep(5)
+        cluster.stop()
+        for node in followers:
+            shutil.rmtree(cluster.flash(node) / "directory")
+            shutil.copytree(cluster.dir / f"image-{node}", cluster.flash(node) / "directory")
+        cluster.start(*set(cluster.nodes) - {lost})
+        cluster.resume(followers[0], lost)
+        cluster.start(lost)
+        wait_until(cluster.is_protected, "it to join")

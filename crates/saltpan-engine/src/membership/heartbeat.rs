@@ -9,7 +9,7 @@ use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, Membership, NodeState, PeerReport, Query,
     heartbeat_interval, least_heartbeat_interval,
 };
-use saltpan_proto::{Incarnation, NodeId, Result};
+use saltpan_proto::{Error, Incarnation, NodeId, Result};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
@@ -17,7 +17,7 @@ use super::dial_back;
 use super::pin_reports::PinReports;
 use crate::calls::{Backoff, unpack};
 use crate::maintenance::{self, TaskRunner};
-use crate::node::Node;
+use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::slowness::watch;
 
 const HURRIED: Duration = Duration::from_millis(30);
@@ -31,7 +31,7 @@ const ACTIVITY: [&str; 4] =
 
 pub(crate) async fn keep_lease(node: Arc<Node>) {
     loop {
-        let incarnation = retry(|| join(&node)).await;
+        let incarnation = retry(|| join_in_time(&node)).await;
         // The report may be long, and the lease must be renewed meanwhile.
         tokio::select! {
             biased;
@@ -56,6 +56,13 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
         }
         backoff.wait().await;
     }
+}
+
+/// A request names the history that its node had when it was made. If the node has since gone over to the
+/// pool's, no leader takes it, so it must be made anew and not wait for its turn.
+async fn join_in_time(node: &Node) -> Result<Incarnation> {
+    let late = |_| Err(Error::Unavailable("the directory has not answered".into()));
+    timeout(DIRECTORY_TIMEOUT, join(node)).await.unwrap_or_else(late)
 }
 
 async fn join(node: &Node) -> Result<Incarnation> {
