@@ -1015,6 +1015,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [XR46](bug-XR46-masks-in-deques-and-attributes.md) | A deque, an attribute or a fill value stored what was under a mask |
 | [XR47](bug-XR47-setdefault-overwrote.md) | `attrs.setdefault` overwrote another handle's value |
 | [XR48](bug-XR48-create-gave-another-array.md) | `create` gave the array that had replaced its own |
+| [END](bug-END-imports-that-misread-labels.md) | Imports that misread labels (open) |
+| [FIN3](bug-FIN3-a-lost-abort-gives-a-deadlock.md) | A lost abort gives its thread a false `Deadlock` (open) |
+| [REC31](bug-REC31-a-copy-captures-a-node-that-lacks-members.md) | A copy captures a node that lacks some members |
+| [REC32](bug-REC32-a-returning-voter-waited-to-join.md) | A voter that came back from a history that was given up did not join |
 
 The designs and checks that several of them share:
 

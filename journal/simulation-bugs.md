@@ -155,3 +155,4 @@ The limit was first raised for that case, and then [put back](loosened-tests.md#
 The test of their range expects those two failures, by their cause, and no other.
 
 Seed 61,000,047 showed [REC30](bug-REC30-a-batch-ended-beside-its-append.md).
+With its fix, 2,000 seeds from 62,000,000 pass.

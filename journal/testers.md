@@ -30,6 +30,8 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `2b96f362` | The fixes of jobs | 29 | RST | 2 | 3 | 0 | 0 | 4 | 6 | 3 |
 | `2b96f362` and after | The fixes of imports, Dask and the Python API | 24 | ARR | 2 | 5 | 0 | 1 | 2 | 6 | 3 |
 | `2b96f362` | The fixes of the core and the operator's tools | 28 | LDR | 1 | 0 | 1 | 1 | 1 | 3 | 1 |
+| `5aa079ec` | The last fixes of imports | 13 | END | 2 | 4 | 0 | 0 | 0 | 3 | 4 |
+| `5aa079ec` | The last recorded check | 20 | FIN | 0 | 0 | 0 | 0 | 1 | 0 | 0 |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
@@ -43,11 +45,15 @@ It did not reach spills, quotas, disk errors, rebuilds, imports, mounts or upgra
 The fourth had 28 runs, about 1,185 faults and 66,000 confirmed calls. It reached spills, quotas, disk errors, power cuts of ext4, rebuilds, imports, mounts and an upgrade from format 8. It lost nothing, and gave no wrong value.
 It did not reach memory caps, `doubts undo`, rebuilds that lose commits, or silences of over five minutes.
 
+The last, at `5aa079ec`, had 15 runs with new seeds and 1,278 faults, among them three upgrades each from `1b35f8d7`, `bfc7fe74` and `406616a7`. It lost nothing, and gave no wrong value.
+Four runs failed. One showed FIN3. In two, the tester's checker objected to `RangeLost` while all nodes were stopping. In the fourth, `tests.history.upgrade` demanded that a view of `1b35f8d7` outlive its node,
+which that release never promised; that checker is unchanged, and can fail so again. The undoing of PRG7's fix and the fix of REC32 came after this check.
+
 At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, as [any record without its audit does](unexplained-failures.md#the-record-of-an-upgrade), and was deleted. The whole run with that seed passed.
 
 No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNX2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
 Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.
-Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JOB50, RBK7, LOG3, LDR4 or RST5.
+Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JOB50, RBK7, LOG3, LDR4, RST5 or REC32.
 
 ## Leads that nobody has followed
 
@@ -63,3 +69,4 @@ Each was seen once, or comes from reading.
 - `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
 - A threaded C program that forks was once killed for memory, on a node of 256 MiB under faults.
 - A clean restart may lose a written view's last bytes if the whole pool's flash is full.
+- After faults, users were charged up to 11.5 MiB of dead bytes on a quota of 48 MiB. Which old version kept them was not found.

@@ -36,7 +36,7 @@ def peak_mib():  # Not ru_maxrss, which starts at the size of the process that r
 """
 # The interpreter may live where only root can look, so the user changes after the imports.
 _BECOME = """
-import concurrent.futures.thread, ctypes, numpy.random, resource, saltpan.housekeeping
+import concurrent.futures.thread, ctypes, numpy.ma, numpy.random, resource, saltpan.housekeeping
 import multiprocessing.heap, multiprocessing.pool, multiprocessing.popen_fork
 import multiprocessing.queues, multiprocessing.synchronize
 os.setgroups([]); os.setgid({uid}); os.setuid({uid})
