@@ -1019,6 +1019,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [FIN3](bug-FIN3-a-lost-abort-gives-a-deadlock.md) | A lost abort gives its thread a false `Deadlock` (open) |
 | [REC31](bug-REC31-a-copy-captures-a-node-that-lacks-members.md) | A copy captures a node that lacks some members |
 | [REC32](bug-REC32-a-returning-voter-waited-to-join.md) | A voter that came back from a history that was given up did not join |
+| [ARR8](bug-ARR8-a-repeated-task-fails-an-import.md) | A repeated Dask task fails an import (open) |
 
 The designs and checks that several of them share:
 

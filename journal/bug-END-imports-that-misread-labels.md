@@ -11,7 +11,7 @@
 | END5 | Bounds are found only by the attributes that CF names. | No |
 | END6 | `--attr` parses whatever looks like a number. | No |
 
-USE5's fix stays, because that bug was worse: it lost whole days of ordinary WRF output.
+USE5's fix stays, because that bug was worse: it lost whole days of files that are laid out as WRF writes them.
 
 Four changes to the choice of the one label that identifies a step each moved the fault elsewhere, so that rule is wrong. A sounder one would merge two steps only if all their labels agree,
 and refuse by name if some do and others do not. It would need `--drop` for dates of writing.

@@ -20,3 +20,5 @@
 | The write was sent before, as a future or by an interrupted `compute` | A dropped future may still be wanted, as after `fire_and_forget`. An independent tester (a model) showed this case. |
 | Ctrl-C on a cluster | It is raised in the caller's thread, and the event loop hears of it later. |
 | A local computation beside another thread's | Dask calls none of our callbacks. |
+
+**ARR7.** An independent tester (a model) found a gap that stays open. `Veto._graphs` never forgets a graph that was sent as a future, so no later failed `compute` of that write makes its veto. Up to 3 of 25 commits then landed late.

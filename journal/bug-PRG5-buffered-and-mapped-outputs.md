@@ -13,3 +13,6 @@
 **Cost.** One `msync` for each such mapping. A search of Python's heap whenever a step, or the code before a loop, leaves a new file open for writing.
 
 **What is left.** C++ keeps no list of its streams, so `test_a_cxx_stream_keeps_the_steps_lines` stays marked. Counting every open file as an output would refuse jobs with a lock file, and would not save lines that are appended.
+
+**RST7.** Another independent tester (a model) showed the same loss under `declare_restartable` for a netCDF-4 file with no `sync`, a compressed file, and a Python file from before `import saltpan` or `gc.freeze()`.
+The first two buffer inside their libraries. The last is not found by `buffers.flush`. No fix has been tried. `test_what_a_compressor_still_holds_is_not_lost_in_silence` shows the second.

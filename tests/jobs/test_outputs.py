@@ -209,3 +209,11 @@ def test_the_first_run_warns_of_a_restart_that_would_be_refused(stand_ins, pool,
     opened = OPEN.format(f"os.O_CREAT | {flags}")
     [trial] = trials(stand_ins, loop(opened, "os.write(f, b'row')", CAT))
     assert "its steps write" in trial.warnings or not trial.refusals()
+
+
+@pytest.mark.open_bug("PRG5")
+@pytest.mark.parametrize("module", ["bz2", "io"], ids=["compressed", "control"])
+def test_what_a_compressor_still_holds_is_not_lost_in_silence(stand_ins, pool, module):
+    opened = f"import {module}; team.declare_restartable(); f = {module}.open(home, 'at')"
+    program = loop(opened, "f.write('row')", f"f.close() or {module}.open(home, 'rt').read()")
+    trials(stand_ins, program)[0].refusals()
