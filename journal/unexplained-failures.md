@@ -59,3 +59,8 @@ The window was widened by a pause of up to 2 ms after the thread's `set_result`:
 | The test's case | Of 440, one died of SIGSEGV and three printed HDF5's errors | 240 of 240 clean |
 
 glibc's words in the first failure did not recur, and it left no stack, so it is matched by its kind alone.
+
+## An array that should fit spills now and then
+
+`test_the_buffers_that_traffic_has_left_in_the_node_make_nothing_spill` failed in 3 runs of 90 on a busy machine, and in 2 of 90 at `ee219fba`. Its program allocates 145 MiB on a node of 256 MiB, just after heavy traffic.
+The margin is small: with two more imports in the program it failed in 20 runs of 30. What takes the room in the rare case has not been found. A spill costs time, and changes no value. The test is unchanged.

@@ -36,7 +36,7 @@ def peak_mib():  # Not ru_maxrss, which starts at the size of the process that r
 """
 # The interpreter may live where only root can look, so the user changes after the imports.
 _BECOME = """
-import concurrent.futures.thread, ctypes, numpy.ma, numpy.random, resource, saltpan.housekeeping
+import concurrent.futures.thread, ctypes, numpy.random, resource
 import multiprocessing.heap, multiprocessing.pool, multiprocessing.popen_fork
 import multiprocessing.queues, multiprocessing.synchronize
 os.setgroups([]); os.setgid({uid}); os.setuid({uid})
@@ -166,10 +166,19 @@ class StandIns:
         return saltpan.connect(self.dir, node=node)
 
     def start(
-        self, node: int, code: str, *args: object, uid: int | None = None, preload: bool = True
+        self,
+        node: int,
+        code: str,
+        *args: object,
+        uid: int | None = None,
+        preload: bool = True,
+        imports: str = "",
     ) -> Program:
-        """Start Python inside a node's memory cap, with `np`, `saltpan` and `pool` defined."""
-        become = "" if uid is None else _BECOME.format(uid=uid)
+        """Start Python inside a node's memory cap, with `np`, `saltpan` and `pool` defined.
+
+        The line `imports` runs before it becomes `uid`, who may be unable to read the packages.
+        """
+        become = "" if uid is None else imports + _BECOME.format(uid=uid)
         source = f"{_PRELUDE}{become}pool = saltpan.connect()\n{textwrap.dedent(code)}"
         python = [sys.executable, "-u", "-c", source, *map(str, args)]
         unset = [] if preload else ["env", "-u", "LD_PRELOAD"]

@@ -72,7 +72,7 @@ def as_by_srun(
         source = f"team = saltpan.team()\n{textwrap.dedent(code)}"
         if node is not None:
             with mock.patch.dict(os.environ, own):
-                programs.append(stand_ins.start(node, source, uid=uid))
+                programs.append(stand_ins.start(node, source, uid=uid, imports="import numpy.ma"))
     return programs
 
 

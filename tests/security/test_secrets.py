@@ -28,7 +28,7 @@ def as_user(stand_ins, second_user):
     """`as_user(uid)` gives a function that evaluates expressions as that user, on node 1."""
 
     def console(uid=second_user):
-        program = stand_ins.start(1, CONSOLE, uid=uid)
+        program = stand_ins.start(1, CONSOLE, uid=uid, imports="import saltpan.housekeeping")
 
         def evaluate(expression):
             program.tell(expression)

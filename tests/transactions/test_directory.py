@@ -403,7 +403,8 @@ def test_restoring_a_snapshot_stops_nobody(start_pool, second_user, columns):
     except saltpan.Error as error:
         print(repr(error))
     """
-    program = stand_ins.start(0, _WRITE_ZEROS + program, columns, uid=second_user)
+    imports = "import saltpan.housekeeping"
+    program = stand_ins.start(0, _WRITE_ZEROS + program, columns, uid=second_user, imports=imports)
     gap_s = _longest_gap_s(stand_ins, program)
     assert gap_s < 3, f"another user could commit nothing for {gap_s:.1f} s"
 
