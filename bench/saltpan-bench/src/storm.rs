@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use saltpan_client::{ArrayId, Error, Intent, Pool, Transaction, TxnId};
+use saltpan_client::{ArrayId, Error, ErrorKind, Intent, Pool, Transaction, TxnId};
 use saltpan_proto::Size;
 use serde::{Deserialize, Serialize};
 
@@ -176,7 +176,7 @@ impl Storm {
         log.mark("ended");
         match &ended {
             Ok(_) => log.insert("committed", writer),
-            Err(Error::OutcomeUnknown(_)) => log.insert("unknown", writer),
+            Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }) => log.insert("unknown", writer),
             Err(_) => log.insert("refused", writer),
         }
         log.tolerate("failed_writers", ended);

@@ -7,7 +7,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use saltpan_client::{ArrayId, ArraySpec, CatalogChange, Error, Index, Intent, Outcome, Pool};
+use saltpan_client::{
+    ArrayId, ArraySpec, CatalogChange, Error, ErrorKind, Index, Intent, Outcome, Pool,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -40,7 +42,10 @@ fn retry<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
     let started = Instant::now();
     loop {
         match call() {
-            Err(Error::Unavailable(_) | Error::Refused(_)) if started.elapsed() < RETRY_FOR => {
+            Err(
+                Error { kind: ErrorKind::Unavailable, reason: None, .. }
+                | Error { kind: ErrorKind::Refused, reason: None, .. },
+            ) if started.elapsed() < RETRY_FOR => {
                 std::thread::sleep(Duration::from_millis(100));
             }
             result => return Ok(result?),
@@ -51,7 +56,7 @@ fn retry<T>(call: impl Fn() -> saltpan_client::Result<T>) -> Result<T> {
 fn open_or_create(pool: &Pool, name: &str, shape: &[u64], attrs: &str) -> Result<ArrayId> {
     let spec = ArraySpec { attrs: attrs.into(), ..ArraySpec::of_bytes(name, shape) };
     let array = retry(|| match pool.create(spec.clone(), 0o600) {
-        Err(Error::AlreadyExists(_)) => pool.open(name),
+        Err(Error { kind: ErrorKind::AlreadyExists, .. }) => pool.open(name),
         created => created,
     });
     Ok(array?.id)
@@ -106,10 +111,14 @@ impl Team {
             let txn = begin(pool, self.arrivals, Intent::Append(1))?;
             match txn.commit() {
                 Ok(committed) => Ok(committed.appended_at[0] + 1),
-                Err(Error::OutcomeUnknown(id)) if pool.outcome(id)? == Outcome::Refused => {
-                    Err(Error::Refused("the arrival was lost".into()))
+                Err(Error { kind: ErrorKind::OutcomeUnknown(id), .. })
+                    if pool.outcome(id)? == Outcome::Refused =>
+                {
+                    Err(Error::refused("the arrival was lost"))
                 }
-                Err(Error::OutcomeUnknown(_)) => Ok(pool.open(&self.name("arrivals"))?.spec.rows()),
+                Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }) => {
+                    Ok(pool.open(&self.name("arrivals"))?.spec.rows())
+                }
                 Err(error) => Err(error),
             }
         })?;

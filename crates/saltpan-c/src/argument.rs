@@ -20,7 +20,7 @@ pub fn give<T>(out: Out<T>, value: T) {
 
 /// Rejects a null pointer.
 pub fn required<T>(pointer: Option<T>, what: &str) -> Result<T> {
-    pointer.ok_or_else(|| Error::BadValue(format!("{what} is NULL")))
+    pointer.ok_or_else(|| Error::bad_value(format!("{what} is NULL")))
 }
 
 fn check_not_null<T>(pointer: *const T, what: &str) -> Result<()> {
@@ -30,7 +30,7 @@ fn check_not_null<T>(pointer: *const T, what: &str) -> Result<()> {
 /// Rejects a negative number.
 pub fn unsigned<T: TryFrom<i64>>(number: impl Into<i64>, what: &str) -> Result<T> {
     let number = number.into();
-    T::try_from(number).map_err(|_| Error::BadValue(format!("{what} cannot be {number}")))
+    T::try_from(number).map_err(|_| Error::bad_value(format!("{what} cannot be {number}")))
 }
 
 /// A time limit in seconds. A negative or infinite one means no limit.
@@ -43,7 +43,7 @@ pub unsafe fn text<'a>(pointer: *const c_char, what: &str) -> Result<&'a str> {
     check_not_null(pointer, what)?;
     // SAFETY: it is not null, and the caller promises that it ends in a zero.
     let text = unsafe { CStr::from_ptr(pointer) };
-    text.to_str().map_err(|_| Error::BadValue(format!("{what} is not UTF-8")))
+    text.to_str().map_err(|_| Error::bad_value(format!("{what} is not UTF-8")))
 }
 
 /// A C array, which may be null if it is empty.

@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char, c_int, c_uint};
 use std::ptr::null;
 
 use saltpan_client::Pool;
-use saltpan_proto::{ArrayInfo, ArraySpec, Error, Result, check_not_staged};
+use saltpan_proto::{ArrayInfo, ArraySpec, Error, ErrorKind, Result, check_not_staged};
 
 use crate::argument::{Out, give_shape, items, required, text, unsigned};
 use crate::status::{c_string, status};
@@ -52,7 +52,7 @@ fn parse_dtype(code: &str) -> Result<(String, u64)> {
         "i8" | "u8" | "f8" | "c8" => (native, 8),
         "c16" => (native, 16),
         _ => {
-            return Err(Error::BadValue(format!(
+            return Err(Error::bad_value(format!(
                 "bad dtype {code:?}: use f4, f8, i1 to i8, u1 to u8, c8 or c16"
             )));
         }
@@ -72,7 +72,7 @@ fn open_alike(pool: &Pool, spec: &ArraySpec) -> Result<ArrayInfo> {
     {
         return Ok(info);
     }
-    Err(Error::AlreadyExists(format!(
+    Err(Error::already_exists(format!(
         "array {:?} exists with shape {:?}, dtype {} and scratch {}, or another fill value; delete it or use another name",
         found.name, found.shape, found.dtype, found.scratch
     )))
@@ -110,7 +110,7 @@ unsafe extern "C" fn saltpan_create_filled(
         let (name, dtype, shape) =
             unsafe { (text(name, "name")?, text(dtype, "dtype")?, items(shape, axes, "shape")?) };
         if flags & !(SCRATCH | EXIST_OK) != 0 {
-            return Err(Error::BadValue(format!("unknown flags {flags:#x}")));
+            return Err(Error::bad_value(format!("unknown flags {flags:#x}")));
         }
         let (dtype, item_bytes) = parse_dtype(dtype)?;
         let fill_bytes = if fill_value.is_null() { 0 } else { item_bytes as usize };
@@ -127,7 +127,9 @@ unsafe extern "C" fn saltpan_create_filled(
         };
         check_not_staged(name)?;
         let info = match pool.create(spec.clone(), None) {
-            Err(Error::AlreadyExists(_)) if flags & EXIST_OK != 0 => open_alike(pool, &spec),
+            Err(Error { kind: ErrorKind::AlreadyExists, .. }) if flags & EXIST_OK != 0 => {
+                open_alike(pool, &spec)
+            }
             created => created,
         };
         array.write(Array::handle(info?));

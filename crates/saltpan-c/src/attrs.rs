@@ -18,7 +18,7 @@ type Attrs = IndexMap<String, Box<RawValue>>;
 /// The id and the attributes of the array or the group of this name.
 fn look_up(pool: &Pool, name: &str) -> Result<(ArrayId, String)> {
     match pool.open(name) {
-        Err(error) if error.reason() == Some(Reason::IsGroup) => {
+        Err(error) if error.reason == Some(Reason::IsGroup) => {
             pool.open_group(name).map(|group| (group.id, group.attrs))
         }
         array => array.map(|array| (array.id, array.spec.attrs)),
@@ -27,12 +27,12 @@ fn look_up(pool: &Pool, name: &str) -> Result<(ArrayId, String)> {
 
 fn parse(name: &str, attrs: &str) -> Result<Attrs> {
     serde_json::from_str(if attrs.is_empty() { "{}" } else { attrs }).map_err(|why| {
-        Error::BadValue(format!("the attributes of {name:?} are not a JSON object: {why}"))
+        Error::bad_value(format!("the attributes of {name:?} are not a JSON object: {why}"))
     })
 }
 
 fn not_json(why: serde_json::Error) -> Error {
-    Error::BadValue(format!("the value is not JSON: {why}"))
+    Error::bad_value(format!("the value is not JSON: {why}"))
 }
 
 /// A value without Python's tags, and with no more escapes than JSON needs. The rest keeps its exact text.
@@ -82,7 +82,7 @@ fn set(pool: &Pool, name: &str, key: &str, value: Option<Box<RawValue>>) -> Resu
         let edit = Edit::SetAttrs { name: name.into(), attrs, replacing: Some(old) };
         let expected = vec![Expected::named(id, name)];
         match pool.change(Revision { expected, ..Revision::of([edit]) }.into()) {
-            Err(error) if error.reason() == Some(Reason::Conflict(Conflict::Changed)) => {}
+            Err(error) if error.reason == Some(Reason::Conflict(Conflict::Changed)) => {}
             changed => {
                 let (key, value) = (format!("{key:?}"), value.as_deref().map(RawValue::get));
                 return changed.map(|()| team::note_attribute_change((id, name), &key, value));
@@ -140,13 +140,15 @@ unsafe extern "C" fn saltpan_get_attr(
         let attrs = parse(name, &attrs)?;
         let value = attrs.get(key).map(|it| it.get());
         team::admit_attribute_read((id, name), &format!("{key:?}"), value, None)?;
-        let missing = || Error::NotFound(format!("{name:?} has no attribute {key:?}"));
+        let missing = || Error::not_found(format!("{name:?} has no attribute {key:?}"));
         let value = plain(value.ok_or_else(missing)?);
         if let Some(out) = out.get_mut(..=value.len()) {
             out.copy_from_slice(&[value.as_bytes(), &[0]].concat());
         } else if room_bytes > 0 {
             let needed = value.len() + 1;
-            return Err(Error::BadValue(format!("attribute {key:?} needs {needed} bytes of room")));
+            return Err(Error::bad_value(format!(
+                "attribute {key:?} needs {needed} bytes of room"
+            )));
         }
         give(length, value.len());
         Ok(())

@@ -30,7 +30,7 @@ unsafe extern "C" fn saltpan_create_group(
 ) -> c_int {
     let create = |name| {
         if flags & !EXIST_OK != 0 {
-            return Err(Error::BadValue(format!("unknown flags {flags:#x}")));
+            return Err(Error::bad_value(format!("unknown flags {flags:#x}")));
         }
         let (attrs, layout, exist_ok) = ("{}".into(), "{}".into(), flags & EXIST_OK != 0);
         Ok(Edit::CreateGroup { name, attrs, layout, mode: None, exist_ok })

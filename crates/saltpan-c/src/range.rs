@@ -82,12 +82,12 @@ impl<'a> Range<'a> {
             WRITE => Intent::Write(self.index()?),
             UPDATE => Intent::Update(self.index()?),
             APPEND if self.is_narrowed()? => {
-                return Err(Error::BadIndex(
-                    "an append has whole rows, so its index may leave nothing out".into(),
+                return Err(Error::bad_index(
+                    "an append has whole rows, so its index may leave nothing out",
                 ));
             }
             APPEND => Intent::Append(unsigned(self.rows, "the number of rows to append")?),
-            other => return Err(Error::BadValue(format!("{other} is not a saltpan_intent"))),
+            other => return Err(Error::bad_value(format!("{other} is not a saltpan_intent"))),
         };
         let sweeps = unsigned::<u32>(self.sweeps, "the number of sweeps")?.max(1);
         let declared = Declared { array: self.array()?.info.id, intent };

@@ -5,7 +5,7 @@ use std::ffi::{CString, c_char, c_int};
 use std::mem::ManuallyDrop;
 
 use saltpan_client::{deferring_signals, uncancelled};
-use saltpan_proto::{Error, Reason, Result};
+use saltpan_proto::{Error, ErrorKind, Reason, Result};
 
 thread_local! {
     static LAST_ERROR: RefCell<CString> = RefCell::default();
@@ -24,21 +24,20 @@ pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
 }
 
 fn code(error: Error) -> c_int {
-    match error {
-        Error::Because { reason: Reason::TeamBroken, .. } => 12,
-        Error::Because { reason: Reason::NotRepeatable, .. } => 13,
-        Error::Because { .. } => code(error.without_reason()),
-        Error::RangeLost { .. } => 1,
-        Error::Unavailable(_) => 2,
-        Error::Refused(_) => 3,
-        Error::NoSpace(_) => 4,
-        Error::OutcomeUnknown(_) => 5,
-        Error::NotFound(_) => 6,
-        Error::AlreadyExists(_) => 7,
-        Error::PermissionDenied(_) => 8,
-        Error::Deadlock(_) => 9,
-        Error::BadIndex(_) => 10,
-        Error::BadValue(_) => 11,
+    match (error.reason, error.kind) {
+        (Some(Reason::TeamBroken), _) => 12,
+        (Some(Reason::NotRepeatable), _) => 13,
+        (_, ErrorKind::RangeLost(_)) => 1,
+        (_, ErrorKind::Unavailable) => 2,
+        (_, ErrorKind::Refused) => 3,
+        (_, ErrorKind::NoSpace) => 4,
+        (_, ErrorKind::OutcomeUnknown(_)) => 5,
+        (_, ErrorKind::NotFound) => 6,
+        (_, ErrorKind::AlreadyExists) => 7,
+        (_, ErrorKind::PermissionDenied) => 8,
+        (_, ErrorKind::Deadlock) => 9,
+        (_, ErrorKind::BadIndex) => 10,
+        (_, ErrorKind::BadValue) => 11,
     }
 }
 

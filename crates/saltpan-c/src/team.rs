@@ -70,7 +70,7 @@ fn receive(to: &mut [u8], given: &mut usize, slab: &[u8], senders: usize) -> boo
 
 fn check_length(own: usize, other: usize) -> Result<()> {
     if own != other {
-        return Err(Error::BadValue(format!(
+        return Err(Error::bad_value(format!(
             "this rank has {own} bytes, and another gave {other}"
         )));
     }
@@ -79,7 +79,7 @@ fn check_length(own: usize, other: usize) -> Result<()> {
 
 fn product(count: usize, each_bytes: usize) -> Result<usize> {
     let bytes = count.checked_mul(each_bytes).filter(|&bytes| isize::try_from(bytes).is_ok());
-    bytes.ok_or_else(|| Error::BadValue(format!("{count} items cannot fit in memory")))
+    bytes.ok_or_else(|| Error::bad_value(format!("{count} items cannot fit in memory")))
 }
 
 #[unsafe(no_mangle)]
@@ -128,15 +128,14 @@ unsafe extern "C" fn saltpan_allreduce(
             "i8" => Element::Int64,
             "u8" => Element::Uint64,
             other => {
-                return Err(Error::BadValue(format!(
+                return Err(Error::bad_value(format!(
                     "bad dtype {other:?}: use f4, f8, i4, i8 or u8"
                 )));
             }
         };
         let reductions = [Reduction::Sum, Reduction::Prod, Reduction::Min, Reduction::Max];
         let reduction = usize::try_from(op).ok().and_then(|op| reductions.get(op));
-        let reduction =
-            reduction.ok_or(Error::BadValue("bad op: use sum, prod, min or max".into()))?;
+        let reduction = reduction.ok_or(Error::bad_value("bad op: use sum, prod, min or max"))?;
         // SAFETY: the header's contract.
         let values = unsafe { buffer(values, product(count, element.bytes())?, "values") }?;
         required(team, "team")?.allreduce(values, element, *reduction)
@@ -243,7 +242,7 @@ unsafe extern "C" fn saltpan_get_state(
         let (key, data) = unsafe { (text(key, "key")?, buffer(data, product(bytes, 1)?, "data")?) };
         let value = required(team, "team")?.state_value(key)?;
         if let Some(kept) = value.as_ref().map(Vec::len).filter(|&kept| kept != bytes) {
-            return Err(Error::BadValue(format!(
+            return Err(Error::bad_value(format!(
                 "the state {key:?} has {kept} bytes, not {bytes}"
             )));
         }

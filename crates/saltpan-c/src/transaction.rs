@@ -36,7 +36,7 @@ impl Txn {
     fn position(&self, range: c_int) -> Result<usize> {
         let count = self.views.len();
         usize::try_from(range).ok().filter(|&range| range < count).ok_or_else(|| {
-            Error::BadValue(format!("no range {range}: the transaction has {count}, from 0"))
+            Error::bad_value(format!("no range {range}: the transaction has {count}, from 0"))
         })
     }
 
@@ -110,7 +110,7 @@ unsafe extern "C" fn saltpan_assign(
     status(|| {
         let (pool, (range, _)) = (required(pool, "pool")?, required(range, "range")?.declare()?);
         let Intent::Write(index) = range.intent else {
-            return Err(Error::BadValue("only a saltpan_write range can be assigned to".into()));
+            return Err(Error::bad_value("only a saltpan_write range can be assigned to"));
         };
         // SAFETY: the header's contract.
         pool.assign(range.array, index, unsafe { items(from, bytes, "from") }?).map(drop)

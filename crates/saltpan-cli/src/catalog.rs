@@ -6,8 +6,8 @@ use anyhow::{Result, anyhow, bail};
 use clap::Subcommand;
 use saltpan_client::{Listing, Pool};
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, CatalogChange, Edit, Error, Expected, GroupInfo, Reason, Revision,
-    STAGING_PREFIX, STICKY, Size, check_name,
+    Access, ArrayId, ArrayInfo, CatalogChange, Edit, Error, ErrorKind, Expected, GroupInfo, Reason,
+    Revision, STAGING_PREFIX, STICKY, Size, check_name,
 };
 
 use crate::accounts::{group_id, group_name, user_id, user_name};
@@ -199,7 +199,7 @@ fn make_all(pool: &Pool, changes: Vec<CatalogChange>) -> Result<()> {
             Err(error) if done > 0 => {
                 bail!("{done} of {steps} steps are done. Of the next: {error}")
             }
-            Err(error @ Error::OutcomeUnknown(_)) if steps > 1 => {
+            Err(error @ Error { kind: ErrorKind::OutcomeUnknown(_), .. }) if steps > 1 => {
                 bail!("of the first of {steps} steps: {error}")
             }
             changed => changed?,
@@ -264,7 +264,11 @@ fn delete(pool: &Pool, names: &[String], recursive: bool) -> Result<()> {
     let deleting = |found| revisions(found, |it| Edit::Delete { name: it.name.clone(), recursive });
     match make_all(pool, deleting(&found)) {
         Err(denied)
-            if recursive && matches!(denied.downcast_ref(), Some(Error::PermissionDenied(_))) =>
+            if recursive
+                && matches!(
+                    denied.downcast_ref(),
+                    Some(Error { kind: ErrorKind::PermissionDenied, .. })
+                ) =>
         {
             // What others have put in a shared folder does not keep the caller's own arrays there.
             let (mut own, uid) = (resolve(pool, names, true)?, rustix::process::geteuid().as_raw());
@@ -285,12 +289,12 @@ fn resolve(pool: &Pool, names: &[String], recursive: bool) -> Result<Vec<Found>>
     for name in names.iter().map(|name| name.trim_end_matches('/')) {
         check_name(name)?;
         match pool.open(name) {
-            Err(error) if error.reason() == Some(Reason::IsGroup) && recursive => {
+            Err(error) if error.reason == Some(Reason::IsGroup) && recursive => {
                 let Listing { arrays, groups, .. } = pool.list_tree(name, false)?;
                 found.extend(arrays.into_iter().map(Found::from));
                 found.extend(groups.into_iter().map(Found::from));
             }
-            Err(error) if error.reason() == Some(Reason::IsGroup) => {
+            Err(error) if error.reason == Some(Reason::IsGroup) => {
                 found.push(pool.open_group(name)?.into());
             }
             array => found.push(array?.into()),

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use saltpan_client::Pool;
-use saltpan_proto::{CatalogChange, Doubt, Error, Outcome};
+use saltpan_proto::{CatalogChange, Doubt, Error, ErrorKind, Outcome};
 
 use crate::accounts::user_name;
 use crate::target::Target;
@@ -49,7 +49,9 @@ fn settle(pool: &Pool, Chosen { ids, all }: Chosen, outcome: Outcome) -> Result<
     let done = if outcome == Outcome::Committed { "kept" } else { "undone" };
     for doubt in ids {
         match pool.change(CatalogChange::Settle { doubt, outcome }) {
-            Err(Error::PermissionDenied(_)) if all => println!("change {doubt} is not yours"),
+            Err(Error { kind: ErrorKind::PermissionDenied, .. }) if all => {
+                println!("change {doubt} is not yours")
+            }
             settled => settled.map(|()| println!("change {doubt} is {done}"))?,
         }
     }

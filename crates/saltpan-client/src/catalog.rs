@@ -6,7 +6,8 @@ use saltpan_proto::{check_name, check_not_staged};
 use crate::team::guard;
 use crate::wire::unpack;
 use crate::{
-    ArrayInfo, ArraySpec, CatalogChange, Edit, Error, GroupInfo, Pool, Result, Revision, Version,
+    ArrayInfo, ArraySpec, CatalogChange, Edit, Error, ErrorKind, GroupInfo, Pool, Result, Revision,
+    Version,
 };
 
 impl Pool {
@@ -21,7 +22,7 @@ impl Pool {
             let id = unpack!(reply, Reply::Created(id) => id)?;
             let found = self.open(&spec.name)?;
             if found.id != id {
-                return Err(Error::NotFound(format!(
+                return Err(Error::not_found(format!(
                     "array {:?} was made, and at once replaced by another; open that one, or choose \
                      another name",
                     spec.name
@@ -30,7 +31,7 @@ impl Pool {
             Ok(found)
         };
         match self.make(edit, open) {
-            Err(taken @ Error::AlreadyExists(_)) if guard::is_job() => self
+            Err(taken @ Error { kind: ErrorKind::AlreadyExists, .. }) if guard::is_job() => self
                 .open(&spec.name)
                 .ok()
                 .filter(|it| guard::is_as_asked(&it.spec, &spec))
@@ -58,7 +59,7 @@ impl Pool {
         change.check_size()?;
         let (id, reply) = self.change_with_reply(change)?;
         open(reply).map_err(|error| match error {
-            Error::Unavailable(_) => Error::OutcomeUnknown(id),
+            Error { kind: ErrorKind::Unavailable, reason: None, .. } => Error::outcome_unknown(id),
             error => error,
         })
     }
@@ -79,7 +80,7 @@ impl Pool {
         let (from, to) = (from.trim_end_matches('/'), to.trim_end_matches('/'));
         check_name(from).and(check_name(to)).and(check_not_staged(to))?;
         if from == to {
-            return Err(Error::AlreadyExists(format!("{to:?} is its name now; choose another")));
+            return Err(Error::already_exists(format!("{to:?} is its name now; choose another")));
         }
         let unchanged = Vec::from_iter(unchanged_since.map(|since| (from.into(), since)));
         self.change(Revision { unchanged, ..Revision::of([Edit::rename(from, to)]) }.into())

@@ -83,7 +83,7 @@ impl Connection {
         let peer = &old.link.peer;
         let fresh = keep_trying(&peer.socket, wait_limit, || waits && old.link.is_awaited())?;
         if fresh.link.peer.pool != peer.pool {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "another pool now runs at {}; connect again to use it",
                 peer.socket.display()
             )));

@@ -37,7 +37,7 @@ impl Lattice<'_> {
         if rows.is_sorted() && columns.is_sorted() && bytes == buffer_bytes && fits {
             return Ok(());
         }
-        Err(Error::BadValue("the runs must ascend, lie in the range, and fill the buffer".into()))
+        Err(Error::bad_value("the runs must ascend, lie in the range, and fill the buffer"))
     }
 
     /// Where each run starts in the range and in the copy, in the order of the former.

@@ -62,7 +62,7 @@ pub(crate) fn connect(client: Client) -> Result<()> {
     } else if !is_off && !symbol(c"PMPI_Comm_rank").is_null() {
         let remedy = "this program has MPI, which needs libsaltpan_preload.so to use views; start \
             it with `saltpan exec -- PROGRAM`";
-        return Err(Error::BadValue(remedy.into()));
+        return Err(Error::bad_value(remedy));
     }
     Ok(())
 }
@@ -87,7 +87,7 @@ fn load(chosen: Option<OsString>) -> Result<Option<&'static Interface>> {
 }
 
 fn unloadable(path: &Path) -> Error {
-    Error::BadValue(format!(
+    Error::bad_value(format!(
         "cannot load {}, without which some calls on views lose bytes; check that it is of this \
          release, and that this user may read it",
         path.display()

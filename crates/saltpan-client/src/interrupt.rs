@@ -14,7 +14,7 @@ const STOPPED_AFTER: Duration = Duration::from_secs(2);
 static CHECK: OnceLock<fn() -> bool> = OnceLock::new();
 
 /// Has calls that wait poll `check` every 100 ms, on their own thread. If it returns true, the
-/// call is cancelled with [`Error::Unavailable`]. End calls are never cancelled: they are bounded,
+/// call is cancelled with `Unavailable`. End calls are never cancelled: they are bounded,
 /// and their answer matters. The first check that is set stays.
 pub fn set_interrupt_check(check: fn() -> bool) {
     CHECK.get_or_init(|| check);
@@ -111,12 +111,12 @@ impl WaitLimit {
             self.next_check = Some(now + CHECK_EVERY);
             if CHECK.get().is_some_and(deferral::taking_signals) {
                 INTERRUPTIONS.set(interruptions() + 1);
-                return Err(Error::Unavailable("the call was interrupted".into()));
+                return Err(Error::unavailable("the call was interrupted"));
             }
         }
         match self.deadline {
-            Some(deadline) if deadline <= now => Err(Error::Unavailable(
-                "this program's node did not answer in time; check `saltpan status`".into(),
+            Some(deadline) if deadline <= now => Err(Error::unavailable(
+                "this program's node did not answer in time; check `saltpan status`",
             )),
             Some(deadline) => Ok(CHECK_EVERY.min(deadline - now)),
             None => Ok(CHECK_EVERY),
@@ -133,7 +133,7 @@ impl WaitLimit {
                 Ok(value) => return Ok(value),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => {
-                    return Err(Error::Unavailable("the view was closed".into()));
+                    return Err(Error::unavailable("the view was closed"));
                 }
             }
         }

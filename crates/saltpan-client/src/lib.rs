@@ -81,8 +81,9 @@ pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
 pub use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArraySpec, Axis, BLOCK_BYTES, CatalogChange, Committed, Declared,
-    Edit, Error, Expected, GroupInfo, Index, Intent, NodeId, Opened, Outcome, PinnedArray, PoolId,
-    Reach, Reason, Result, Revision, Selection, SnapshotSummary, TxnId, Version,
+    Edit, Error, ErrorKind, Expected, GroupInfo, Index, Intent, NodeId, Opened, Outcome,
+    PinnedArray, PoolId, Reach, Reason, Result, Revision, Selection, SnapshotSummary, TxnId,
+    Version,
 };
 pub use service::{check_service, silent_peers};
 pub use transaction::Transaction;
@@ -99,5 +100,5 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 /// The error for a system call that failed on this machine.
 fn system_error(doing: &str, error: impl Into<std::io::Error>) -> Error {
-    Error::Unavailable(format!("cannot {doing}: {}", error.into()))
+    Error::unavailable(format!("cannot {doing}: {}", error.into()))
 }

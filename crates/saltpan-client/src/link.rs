@@ -114,7 +114,7 @@ impl Link {
             return Err(unexpected(&greeted.welcome));
         };
         let [cache, workspace] = <[_; 2]>::try_from(greeted.descriptors).map_err(|_| {
-            Error::Unavailable("the node's shared memory did not arrive; check `ulimit -n`".into())
+            Error::unavailable("the node's shared memory did not arrive; check `ulimit -n`")
         })?;
         let adopt = |descriptor| {
             PrivateFd::open(|| Ok(descriptor))
@@ -478,7 +478,7 @@ impl Link {
             let problem = format!(
                 "this program's node, {node}, is gone ({why}); start it, or use another node"
             );
-            (Error::Unavailable(problem), Instant::now())
+            (Error::unavailable(problem), Instant::now())
         });
         let unanswered = std::mem::take(&mut outbox.unanswered);
         drop(outbox);

@@ -179,7 +179,7 @@ impl Pool {
         }
         if let Some(name) = asked.snapshot {
             let why = format!("snapshot {name:?} keeps being replaced; open it later");
-            return Err(Error::Unavailable(why));
+            return Err(Error::unavailable(why));
         }
         let example = pass.changed.map(|(name, uid)| format!(", such as {name:.80} of user {uid}"));
         Err(Reason::TornListing.error(format!(

@@ -15,7 +15,7 @@ pub(crate) fn from_environment() -> Result<Vec<PathBuf>> {
     let Some(dir) = variable("SALTPAN_POOL") else { return Ok(vec![SYSTEM_SOCKET.into()]) };
     let node = variable("SALTPAN_NODE").map(|text| {
         text.to_str().and_then(|text| text.parse().ok()).map(NodeId).ok_or_else(|| {
-            Error::BadValue(format!("SALTPAN_NODE is {text:?}; set it to a node's number"))
+            Error::bad_value(format!("SALTPAN_NODE is {text:?}; set it to a node's number"))
         })
     });
     in_pool(Path::new(&dir), node.transpose()?)
@@ -32,7 +32,7 @@ pub(crate) fn in_pool(dir: &Path, node: Option<NodeId>) -> Result<Vec<PathBuf>> 
     let entries = run.read_dir().into_iter().flatten().flatten();
     let mut nodes: Vec<u32> = entries.filter_map(|e| number(e.file_name().to_str()?)).collect();
     if nodes.is_empty() {
-        return Err(Error::Unavailable(format!(
+        return Err(Error::unavailable(format!(
             "no node is running in {0}; start the pool with `saltpan up --pool {0}`",
             dir.display()
         )));

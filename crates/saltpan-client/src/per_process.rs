@@ -58,8 +58,8 @@ impl<T> ProcessOwned<T> {
         if *made_in == generation() {
             return Ok(value);
         }
-        Err(Error::Unavailable(
-            "this object belongs to the parent process; connect again after a fork".into(),
+        Err(Error::unavailable(
+            "this object belongs to the parent process; connect again after a fork",
         ))
     }
 

@@ -18,9 +18,9 @@ use crate::session::Session;
 use crate::team::{Complaint, guard};
 use crate::wire::{unexpected, unpack};
 use crate::{
-    ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, Expected, Hints, Index,
-    Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version, View, locate,
-    wire,
+    ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, ErrorKind, Expected,
+    Hints, Index, Intent, NodeId, Outcome, PoolId, PoolStatus, Result, Transaction, TxnId, Version,
+    View, locate, wire,
 };
 
 /// A running node answers well within this, if only to say that it has no quorum. A call that waits
@@ -92,7 +92,7 @@ impl Pool {
                 Err(error) => first_error.get_or_insert(error),
             };
         }
-        Err(first_error.unwrap_or_else(|| Error::Unavailable("no node to connect to".into())))
+        Err(first_error.unwrap_or_else(|| Error::unavailable("no node to connect to")))
     }
 
     /// Waits until the node answers, as if it had gone just now. Unlike the other calls, this works in a
@@ -121,7 +121,7 @@ impl Pool {
         &self.socket
     }
 
-    /// Changes the catalog. If the answer is lost, the error is [`Error::OutcomeUnknown`].
+    /// Changes the catalog. If the answer is lost, the error is [`OutcomeUnknown`](saltpan_proto::ErrorKind::OutcomeUnknown).
     pub fn change(&self, change: CatalogChange) -> Result<()> {
         self.change_with_id(change).map(drop)
     }
@@ -149,7 +149,7 @@ impl Pool {
         })?;
         let (_, answer) = session.link.ask(Call::Catalog { ticket, change, expected });
         let verdict = session.link.verdict(&answer, wait_limit);
-        verdict.ok_or(Error::OutcomeUnknown(ticket))?.map(|reply| (ticket, reply))
+        verdict.ok_or(Error::outcome_unknown(ticket))?.map(|reply| (ticket, reply))
     }
 
     /// The final word on a transaction. One that is still undecided is refused by asking, so only
@@ -249,7 +249,7 @@ impl Pool {
     }
 
     /// Waits until a range has changed after the version `since`, and returns a version that has
-    /// the change. Without `since`, only changes from now on count. Fails with [`Error::Unavailable`] after the timeout.
+    /// the change. Without `since`, only changes from now on count. Fails with `Unavailable` after the timeout.
     pub fn wait_for_change(
         &self,
         array: ArrayId,
@@ -321,7 +321,7 @@ impl Pool {
             let txn = self.begin(&range, BeginOptions { may_defer_lock, ..Default::default() })?;
             let (given, len) = (bytes.len() as u64, BlockGrid::of(&txn.ranges()[0].selection).len);
             if given != len {
-                return Err(Error::BadIndex(format!(
+                return Err(Error::bad_index(format!(
                     "{given} bytes cannot replace a range of {len}"
                 )));
             }
@@ -331,9 +331,12 @@ impl Pool {
         let started = Instant::now();
         let is_early = || started.elapsed() < REPEAT_WITHIN;
         // An append refuses a write of `[-1]` or `[:]`, so that is repeated while the length changes.
-        let may_repeat = |error: &Error| error.reason() == Some(Reason::OtherRows) && is_early();
+        let may_repeat = |error: &Error| error.reason == Some(Reason::OtherRows) && is_early();
         match attempt(true) {
-            Err(Error::Refused(_) | Error::BadIndex(_)) if is_early() => {}
+            Err(
+                Error { kind: ErrorKind::Refused, reason: None, .. }
+                | Error { kind: ErrorKind::BadIndex, .. },
+            ) if is_early() => {}
             Err(error) if may_repeat(&error) => {}
             ended => return ended,
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use saltpan_proto::Reason;
 
-use crate::{Error, Result, trust};
+use crate::{Error, ErrorKind, Result, trust};
 
 /// In seconds. With 0, calls and loads fail as soon as the node has gone.
 const VARIABLE: &str = "SALTPAN_RESTART_WAIT";
@@ -50,7 +50,7 @@ pub(crate) fn configured() -> Result<Duration> {
     let Some(text) = trust::variable(VARIABLE) else { return Ok(DEFAULT) };
     let seconds = text.to_str().and_then(|text| text.parse().ok());
     seconds.and_then(|it| Duration::try_from_secs_f64(it).ok()).ok_or_else(|| {
-        Error::BadValue(format!("{VARIABLE} is {text:?}; set it to 0 or more seconds"))
+        Error::bad_value(format!("{VARIABLE} is {text:?}; set it to 0 or more seconds"))
     })
 }
 
@@ -73,9 +73,9 @@ pub(crate) fn pause_after_refusals(count: u32) -> Duration {
 /// Whether a node that has refused to give something back will always do so. Want of room, of a leader
 /// or of a holder may pass.
 pub(crate) fn is_final(refusal: &Error) -> bool {
-    refusal.reason() == Some(Reason::NotKept)
+    refusal.reason == Some(Reason::NotKept)
         || !matches!(
-            refusal.clone().without_reason(),
-            Error::Unavailable(_) | Error::RangeLost { .. } | Error::NoSpace(_)
+            refusal.kind,
+            ErrorKind::Unavailable | ErrorKind::RangeLost(_) | ErrorKind::NoSpace
         )
 }

@@ -43,7 +43,7 @@ fn ask(
 ) -> Result<(PoolId, Reply)> {
     let sockets = dir.map_or_else(locate::from_environment, |dir| locate::in_pool(dir, node))?;
     let wait_limit = WaitLimit::interruptible(Some(within));
-    let mut connected = Err(Error::Unavailable("no node to connect to".into()));
+    let mut connected = Err(Error::unavailable("no node to connect to"));
     for socket in &sockets {
         connected = connected.or_else(|_| Session::connect(socket, wait_limit));
     }

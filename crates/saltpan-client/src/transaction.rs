@@ -23,8 +23,8 @@ use crate::view::interleaved;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
 use crate::{
-    ArrayId, Committed, Declared, Error, Hints, Intent, NodeId, Opened, Result, Revision, TxnId,
-    Version, View, copy, forecast, lock,
+    ArrayId, Committed, Declared, Error, ErrorKind, Hints, Intent, NodeId, Opened, Result,
+    Revision, TxnId, Version, View, copy, forecast, lock,
 };
 
 /// An end call is promised to take under 10 s. The rest is for a busy machine to wake the caller.
@@ -108,7 +108,7 @@ impl OpenRange {
     fn check_readable(&self, bytes: Range<u64>) -> Result<()> {
         if self.has_hidden_bytes && lock(&self.copied_to).gaps(&bytes).next().is_some() {
             let problem = "a write range cannot be read where it has not been written; use update";
-            return Err(Error::BadValue(problem.into()));
+            return Err(Error::bad_value(problem));
         }
         Ok(())
     }
@@ -182,7 +182,7 @@ impl Transaction {
         let open = self.open()?;
         let range = open.range(range, 0, 0)?;
         if range.intent.writes() {
-            return Err(Error::BadValue("only a read range can be gathered from".into()));
+            return Err(Error::bad_value("only a read range can be gathered from"));
         }
         open.reading(range, |remote, _| crate::gather::read(remote, lattice, out))
             .inspect_err(|error| Complaint::Read.make_about(error))
@@ -250,7 +250,7 @@ impl Transaction {
         let (position, range) = (range, open.range(range, packed_offset, bytes.len())?);
         if !range.intent.writes() {
             let problem = "this range was declared for reading; declare it with write or update";
-            return Err(Error::BadValue(problem.into()));
+            return Err(Error::bad_value(problem));
         }
         forecast::announce(&open.remote, &self.opened[position], bytes)
             .inspect_err(|error| open.remote.fail(error))?;
@@ -340,7 +340,7 @@ impl Transaction {
     }
 
     /// Ends the transaction and saves its writes, or fails, within 10 s. Only
-    /// [`Error::OutcomeUnknown`] leaves it open whether they were saved. Views that are kept stay
+    /// [`OutcomeUnknown`](saltpan_proto::ErrorKind::OutcomeUnknown) leaves it open whether they were saved. Views that are kept stay
     /// readable, and can no longer be written.
     pub fn commit(&self) -> Result<Committed> {
         self.commit_revised(None)
@@ -379,7 +379,7 @@ impl Transaction {
         match link.verdict(&answer, WaitLimit::until(deadline)) {
             Some(Ok(Reply::Committed(committed))) => Ok(committed),
             Some(Err(error)) => Err(error),
-            _ => Err(Error::OutcomeUnknown(self.id)),
+            _ => Err(Error::outcome_unknown(self.id)),
         }
     }
 
@@ -494,12 +494,12 @@ impl Open {
     fn range(&self, position: usize, packed_offset: u64, bytes: usize) -> Result<&OpenRange> {
         let range = self.ranges.get(position).ok_or_else(|| {
             let count = self.ranges.len();
-            Error::BadIndex(format!("there is no range {position}: the transaction has {count}"))
+            Error::bad_index(format!("there is no range {position}: the transaction has {count}"))
         })?;
         let len = range.remote.grid.len;
         match packed_offset.checked_add(bytes as u64) {
             Some(end) if end <= len => Ok(range),
-            _ => Err(Error::BadIndex(format!(
+            _ => Err(Error::bad_index(format!(
                 "{bytes} bytes at offset {packed_offset} do not fit in a range of {len} bytes"
             ))),
         }
@@ -548,7 +548,7 @@ impl Open {
         if views.filter(|view| view.as_ref().is_some_and(View::end_receives)).count() > 0 {
             let remedy = "MPI was still receiving into one of its views; complete the request \
                 first, by a call that was looked up after the program connected";
-            return Err(Error::Refused(remedy.into()));
+            return Err(Error::refused(remedy));
         }
         Ok(())
     }
@@ -584,7 +584,7 @@ impl Open {
             let busy = range.intent.writes() && range.view.try_write().is_err();
             if busy {
                 let problem = "another thread was still using the transaction when it ended";
-                outcome = Err(Error::Refused(problem.into()));
+                outcome = Err(Error::refused(problem));
             }
             if let Ok(view) = range.view.try_read() {
                 flushes.extend(view.iter().filter(|view| chosen(view)).map(View::freeze));
@@ -624,13 +624,15 @@ impl std::fmt::Debug for Transaction {
 }
 
 fn ended() -> Error {
-    Error::BadValue("the transaction has ended; begin another".into())
+    Error::bad_value("the transaction has ended; begin another")
 }
 
 /// The error for a commit that was never sent.
 fn as_refusal(error: Error) -> Error {
     match error {
-        Error::Refused(_) | Error::NoSpace(_) | Error::Unavailable(_) => error,
-        other => Error::Refused(other.to_string()),
+        Error { kind: ErrorKind::Refused, reason: None, .. }
+        | Error { kind: ErrorKind::NoSpace, reason: None, .. }
+        | Error { kind: ErrorKind::Unavailable, reason: None, .. } => error,
+        other => Error::refused(other.to_string()),
     }
 }

@@ -126,12 +126,12 @@ pub(crate) fn greet_with(path: &Path, call: Call, wait_limit: WaitLimit) -> Resu
         let problem = format!("cannot reach the node at {}: {error}", path.display());
         match error.kind() {
             io::ErrorKind::PermissionDenied => {
-                Error::PermissionDenied(format!("{problem}; ask the pool's operator for access"))
+                Error::permission_denied(format!("{problem}; ask the pool's operator for access"))
             }
-            _ if path == Path::new(SYSTEM_SOCKET) => Error::Unavailable(format!(
+            _ if path == Path::new(SYSTEM_SOCKET) => Error::unavailable(format!(
                 "{problem}; start this machine's node, or set SALTPAN_POOL to a pool from `saltpan up`"
             )),
-            _ => Error::Unavailable(format!("{problem}; start it with `saltpan up`")),
+            _ => Error::unavailable(format!("{problem}; start it with `saltpan up`")),
         }
     };
     crate::mapping::check_page_size()?;
@@ -225,5 +225,5 @@ pub(crate) use unpack;
 /// The error for an answer that does not go with its call.
 pub(crate) fn unexpected(reply: &impl std::fmt::Debug) -> Error {
     let shown: String = format!("{reply:?}").chars().take(40).collect();
-    Error::Unavailable(format!("the node answered {shown}; install matching versions of saltpan"))
+    Error::unavailable(format!("the node answered {shown}; install matching versions of saltpan"))
 }

@@ -38,10 +38,9 @@ async fn keep_offering(shared: &Shared, destroyed: BTreeSet<NodeId>, is_taken: &
         let reports = poll_all(shared, &shared.all_addresses()).await;
         let rebuilding = Vec::from_iter(reports.into_values().filter(|it| it.is_rebuilding));
         if rebuilding.is_empty() && !*is_taken && started.elapsed() >= GRACE_PERIOD {
-            return Error::Unavailable(
+            return Error::unavailable(
                 "no node that answers waits to rebuild the directory; see `saltpan status` on the \
-                 machine where the rebuild was ordered"
-                    .into(),
+                 machine where the rebuild was ordered",
             );
         }
         for report in rebuilding {

@@ -42,7 +42,7 @@ impl Acceptance {
             return Reply::Declined { maybe_logged: false };
         } else if *destroyed != self.missing {
             let why = format!("name exactly the members that are silent; {}", self.remedy());
-            return Reply::Applied(Err(Error::BadValue(why)));
+            return Reply::Applied(Err(Error::bad_value(why)));
         }
         self.is_given = true;
         Reply::Received

@@ -128,7 +128,7 @@ impl Control {
         let record_bytes = submission.record.len();
         if record_bytes > MAX_COMMAND_BYTES {
             let size_mib = record_bytes >> 20;
-            return Ok(Err(Error::BadValue(format!(
+            return Ok(Err(Error::bad_value(format!(
                 "this change makes a record of {size_mib} MiB, which is too large; split it"
             ))));
         }
@@ -210,7 +210,7 @@ impl Control {
         let sent_at = Instant::now();
         let request = |term| self.shared.request(Call::Heartbeat { beat: beat.clone(), term });
         let reply = call_leader_of_term(&self.shared, request, Duration::ZERO, within.into()).await;
-        let Reply::Heartbeat(mut reply) = reply.map_err(|it| Error::Unavailable(it.why))? else {
+        let Reply::Heartbeat(mut reply) = reply.map_err(|it| Error::unavailable(it.why))? else {
             return Err(mismatch());
         };
         *self.leased.lock() = reply.alive.then_some(beat.incarnation);
@@ -238,7 +238,7 @@ impl Control {
         self.ask(Query::Membership, Freshness::Newest, within).await?;
         let members = self.last_membership().members;
         let Some(member) = members.get(&node) else {
-            return Err(Error::NotFound(format!(
+            return Err(Error::not_found(format!(
                 "this pool has no node {node}; see `saltpan status`"
             )));
         };
@@ -248,12 +248,12 @@ impl Control {
         let is_there =
             |other: &Member| other.address == address && other.state != NodeState::Drained;
         if let Some((other, _)) = members.iter().find(|(_, other)| is_there(other)) {
-            return Err(Error::BadValue(format!(
+            return Err(Error::bad_value(format!(
                 "{address} is node {other}'s address; move or drain that node first"
             )));
         }
         match timeout(POLL_TIMEOUT, self.shared.poll(&member.address, false)).await {
-            Ok(Ok(report)) if report.sender.node == node => Err(Error::BadValue(format!(
+            Ok(Ok(report)) if report.sender.node == node => Err(Error::bad_value(format!(
                 "node {node} still runs at {}; stop it first",
                 member.address
             ))),
@@ -344,7 +344,7 @@ impl Control {
         let attested = attested.map(|it| (it, query.clone()));
         let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
         let share = self.wait_for_share(caller, request.head.len(), QUERY_ANSWER_KIB, within).await;
-        let _share = share.map_err(|silence| Error::Unavailable(silence.why))?;
+        let _share = share.map_err(|silence| Error::unavailable(silence.why))?;
         if let Some((attested, query)) = attested {
             let call = Call::AskAttested { caller, query, attested: attested.clone() };
             let of_leader = self.ask_leader(self.shared.request(call), hold, within);
@@ -387,7 +387,7 @@ impl Control {
 
     async fn ask_leader(&self, request: Message, hold: Duration, within: Timeout) -> Result<Reply> {
         let reply = call_leader(&self.shared, request, hold, within).await;
-        reply.map_err(|NoAnswer { why, .. }| Error::Unavailable(why))
+        reply.map_err(|NoAnswer { why, .. }| Error::unavailable(why))
     }
 
     /// A node that is alive is sent only the members that have changed since the membership that
@@ -419,5 +419,5 @@ fn is_worth_attesters(query: &Query) -> bool {
 }
 
 fn mismatch() -> Error {
-    Error::Unavailable("the leader answered another question; run one saltpan on all nodes".into())
+    Error::unavailable("the leader answered another question; run one saltpan on all nodes")
 }

@@ -39,5 +39,5 @@ pub(crate) async fn save_on_voters(shared: &Shared, within: Duration) -> Result<
     }
     let why = "the address has changed, but too few voters have saved it to outlast a power cut; \
                see `saltpan status`, and run this again";
-    Err(Error::Unavailable(why.into()))
+    Err(Error::unavailable(why))
 }

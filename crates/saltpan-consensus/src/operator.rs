@@ -59,7 +59,7 @@ pub async fn found(disk: Arc<dyn Disk>, config: &Config) -> Result<()> {
     let recovered = recover(&*disk, config.pool).await?;
     let (view, _) = watermark::load(&*disk, config.pool).await?;
     if recovered.contents.is_some() || view.committed > Position::default() {
-        return Err(Error::AlreadyExists(format!(
+        return Err(Error::already_exists(format!(
             "pool {} has been founded already; just start the node",
             config.pool
         )));
@@ -96,7 +96,7 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
     let contents = recover(&*disk, config.pool).await?.contents;
     let contents = contents.filter(|contents| contents.last().index > 0).ok_or_else(|| {
         let node = config.node;
-        Error::NotFound(format!("node {node} has no copy of the directory; choose a former voter"))
+        Error::not_found(format!("node {node} has no copy of the directory; choose a former voter"))
     })?;
     let (start, _) = new_epoch(&contents, seen, config.node)?;
     Order { last: contents.last(), seen }

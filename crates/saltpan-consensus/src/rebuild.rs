@@ -215,7 +215,7 @@ pub(crate) fn new_epoch(
     node: NodeId,
 ) -> Result<(Position, Directory)> {
     let mut start = seen.max(contents.last()).next_epoch(node).ok_or_else(|| {
-        Error::BadValue("this directory has been rebuilt too often; export to a new pool".into())
+        Error::bad_value("this directory has been rebuilt too often; export to a new pool")
     })?;
     let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
     let (certain, tail) = split(contents, seen);

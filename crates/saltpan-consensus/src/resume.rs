@@ -42,7 +42,7 @@ async fn keep_consenting(shared: &Shared, word: &Resume, resumed: &mut Resumed) 
         match judge(shared, word, &mut reports) {
             Err(why) => {
                 if refused_since.get_or_insert_with(Instant::now).elapsed() >= GRACE_PERIOD {
-                    return Error::Unavailable(why);
+                    return Error::unavailable(why);
                 }
             }
             Ok(None) => refused_since = None,

@@ -122,7 +122,7 @@ impl Batches {
         let open = self.get(id).filter(|batch| batch.phase == Phase::Open);
         match open.and_then(|batch| Some((batch, batch.version?))) {
             Some((batch, version)) if batch.user.uid == user.uid => Ok((batch, version)),
-            Some((batch, _)) => Err(Error::PermissionDenied(format!(
+            Some((batch, _)) => Err(Error::permission_denied(format!(
                 "batch {id} belongs to user {}, and only they can add parts to it",
                 batch.user.uid
             ))),

@@ -205,7 +205,7 @@ impl StepBudget {
 
     /// Fails from the first time that there are too few steps left.
     pub fn spend(&self, steps: u64) -> Result<()> {
-        if self.try_spend(steps) { Ok(()) } else { Err(Error::BadValue(self.limit.refusal.into())) }
+        if self.try_spend(steps) { Ok(()) } else { Err(Error::bad_value(self.limit.refusal)) }
     }
 
     /// [`Self::spend`], for an iterator that ends early. Its caller must then [check](Self::check).

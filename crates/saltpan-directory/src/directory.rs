@@ -188,7 +188,7 @@ impl Directory {
     ) -> (Result<Applied>, Effects) {
         if version <= self.version {
             let problem = format!("log entry {version} does not follow entry {}", self.version);
-            return (Err(Error::BadValue(problem)), Effects::default());
+            return (Err(Error::bad_value(problem)), Effects::default());
         }
         self.version = version;
         let publishes = matches!(

@@ -30,7 +30,7 @@ impl Backoff {
 
 /// The error for an answer of the wrong kind, which only a peer of another release could give.
 pub(crate) fn unexpected(answer: impl std::fmt::Debug) -> Error {
-    Error::Unavailable(format!("unexpected answer from the pool: {:.80}", format!("{answer:?}")))
+    Error::unavailable(format!("unexpected answer from the pool: {:.80}", format!("{answer:?}")))
 }
 
 /// Takes an answer apart, or fails if it is of another kind.

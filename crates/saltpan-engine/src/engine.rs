@@ -15,8 +15,8 @@ use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, Expected,
-    GroupInfo, Index, Intent, NodeId, Outcome, Page, PinnedArray, Result, Revision,
+    Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, ErrorKind,
+    Expected, GroupInfo, Index, Intent, NodeId, Outcome, Page, PinnedArray, Result, Revision,
     SnapshotSummary, TreePage, TxnId, User, Version, check_name, check_name_length, check_ranges,
 };
 use saltpan_runtime::{Counter, Host, Network, Service};
@@ -129,7 +129,7 @@ impl Engine {
 
     /// Fails if the node is out of service because the others cannot connect to it.
     pub fn check_diallable(&self) -> Result<()> {
-        dial_back::problem(&self.0).map_or(Ok(()), |why| Err(Error::Unavailable(why)))
+        dial_back::problem(&self.0).map_or(Ok(()), |why| Err(Error::unavailable(why)))
     }
 
     /// For how long the node has had its lease. Fails unless a program could both read and write here.
@@ -138,7 +138,7 @@ impl Engine {
         refresh_membership(node).await?;
         transaction::leaving::check_not_leaving(node, uid, pid).await?;
         if node.lease.incarnation().is_none() || !node.roster.serves(id) {
-            return Err(Error::Unavailable(format!("node {id} is not in service")));
+            return Err(Error::unavailable(format!("node {id} is not in service")));
         }
         Ok(node.host.now().saturating_sub(*node.lease.in_service_since.lock()))
     }
@@ -309,7 +309,7 @@ impl Engine {
             answer = match self.submit_change(&next, left().max(LAST_WORD)).await.0 {
                 Ok(Ok(Applied::Outcome(Outcome::Refused))) => return Err(refusal),
                 Ok(applied) => Ok(applied),
-                Err(_) => return Err(Error::OutcomeUnknown(job.id())),
+                Err(_) => return Err(Error::outcome_unknown(job.id())),
             };
         }
         match answer {
@@ -317,10 +317,12 @@ impl Engine {
                 job.mark_committed();
                 Ok(fresh_id)
             }
-            Ok(Err(Error::Refused(why))) => Err(Error::Unavailable(why)),
+            Ok(Err(Error { kind: ErrorKind::Refused, reason: None, message: why, .. })) => {
+                Err(Error::unavailable(why))
+            }
             Ok(Err(error)) => Err(error),
-            Err(silence) if silence.maybe_logged => Err(Error::OutcomeUnknown(job.id())),
-            Err(silence) => Err(Error::Unavailable(silence.why)),
+            Err(silence) if silence.maybe_logged => Err(Error::outcome_unknown(job.id())),
+            Err(silence) => Err(Error::unavailable(silence.why)),
         }
     }
 
@@ -369,7 +371,7 @@ impl Engine {
         is_kept: bool,
     ) -> Result<Vec<Vec<Access>>> {
         if arrays.len() > MAX_ACCESSES {
-            return Err(Error::BadValue(format!("ask about at most {MAX_ACCESSES} arrays")));
+            return Err(Error::bad_value(format!("ask about at most {MAX_ACCESSES} arrays")));
         }
         unpack!(self.0.ask(Query::Accesses { arrays, version, is_kept }).await?, Answer::Accesses(it) => it)
     }
@@ -417,10 +419,10 @@ impl Engine {
             match timeout(ANSWER_WITHIN, peer::whose(&self.0, txn)).await.ok().flatten() {
                 Some(Issued::NotYet) => {
                     let problem = format!("no transaction {txn} has begun; check the id");
-                    return Err(Error::NotFound(problem));
+                    return Err(Error::not_found(problem));
                 }
                 Some(Issued::To(uid)) if uid != Some(user.uid) => {
-                    return Err(Error::PermissionDenied(format!(
+                    return Err(Error::permission_denied(format!(
                         "transaction {txn} is someone else's, and asking would refuse it; ask once it has ended"
                     )));
                 }
@@ -435,7 +437,7 @@ impl Engine {
             if let Answer::Outcome(_) = self.0.ask(Query::Outcome { txn }).await? {
                 return Ok(());
             } else if Instant::now() >= give_up {
-                return Err(Error::Unavailable(format!(
+                return Err(Error::unavailable(format!(
                     "node {} does not say whose transaction {txn} is; ask again, or on that node",
                     txn.node
                 )));
@@ -467,7 +469,9 @@ impl Engine {
                 Ok(Answer::Publishing) => {}
                 Ok(Answer::Changed(version)) => return Ok(version),
                 Ok(other) => return Err(unexpected(other)),
-                Err(error @ Error::Unavailable(_)) => return Err(error),
+                Err(error @ Error { kind: ErrorKind::Unavailable, reason: None, .. }) => {
+                    return Err(error);
+                }
                 // The voter may be wrong, so only the newest state's error counts.
                 Err(_) => drop(self.0.ask(query.clone()).await?),
             }
@@ -545,7 +549,7 @@ impl Engine {
     /// Holds back the repair of these nodes' shards, or with 0 ends that.
     pub async fn hold(&self, user: &User, nodes: Vec<NodeId>, for_s: u32) -> Result<()> {
         if !user.operator {
-            return Err(Error::PermissionDenied("only an operator may hold back repair".into()));
+            return Err(Error::permission_denied("only an operator may hold back repair"));
         }
         self.change_member(Command::Hold { nodes, for_s, user: user.clone() }).await
     }
@@ -553,7 +557,7 @@ impl Engine {
     /// Lets a rebuild go on without these members, and returns once a directory runs.
     pub async fn accept_rebuild(&self, user: &User, destroyed: Vec<NodeId>) -> Result<Accepted> {
         if !user.operator {
-            return Err(Error::PermissionDenied("only an operator may accept a rebuild".into()));
+            return Err(Error::permission_denied("only an operator may accept a rebuild"));
         }
         self.0.control.accept_rebuild(destroyed.into_iter().collect()).await
     }
@@ -561,7 +565,7 @@ impl Engine {
     /// Lets a directory that has stopped go on, and returns once it runs.
     pub async fn resume(&self, user: &User, word: Resume) -> Result<Resumed> {
         if !user.operator {
-            return Err(Error::PermissionDenied("only an operator may resume the pool".into()));
+            return Err(Error::permission_denied("only an operator may resume the pool"));
         }
         self.0.control.resume(word).await
     }
@@ -569,7 +573,7 @@ impl Engine {
     /// Records a stopped node's new address.
     pub async fn move_node(&self, user: &User, node: NodeId, address: String) -> Result<()> {
         if !user.operator {
-            return Err(Error::PermissionDenied("only an operator may move a node".into()));
+            return Err(Error::permission_denied("only an operator may move a node"));
         }
         check_address(&address)?;
         self.0.control.check_move(node, &address, DIRECTORY_TIMEOUT).await?;
@@ -581,11 +585,11 @@ impl Engine {
     async fn change_member(&self, command: Command) -> Result<()> {
         match self.0.control.submit(command, DIRECTORY_TIMEOUT).await {
             Ok(applied) => applied.map(drop),
-            Err(silence) if silence.maybe_logged => Err(Error::Unavailable(format!(
+            Err(silence) if silence.maybe_logged => Err(Error::unavailable(format!(
                 "the request may take effect all the same, so see `saltpan status` or repeat it; {}",
                 silence.why
             ))),
-            Err(silence) => Err(Error::Unavailable(silence.why)),
+            Err(silence) => Err(Error::unavailable(silence.why)),
         }
     }
 }

@@ -207,7 +207,7 @@ impl Node {
     /// Logs a command whose fate nobody needs to know if no answer comes.
     pub async fn submit(&self, command: Command) -> Result<Applied> {
         let answer = self.control.submit(command, IN_ITS_TURN).await;
-        answer.map_err(|silence| Error::Unavailable(silence.why))?
+        answer.map_err(|silence| Error::unavailable(silence.why))?
     }
 
     /// Puts a shard on this node's flash, in place of cached ones if it must.

@@ -148,7 +148,7 @@ impl UserShare {
 
     fn refuse(&self) -> Error {
         self.engine.note_refusal(self.uid, Limit::NodeMemory, &self.held_bytes);
-        Error::Unavailable(Limit::NodeMemory.reached_by(self.uid))
+        Error::unavailable(Limit::NodeMemory.reached_by(self.uid))
     }
 }
 

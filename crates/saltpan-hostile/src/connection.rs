@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::{ErrorKind, IoSliceMut, Read, Write};
+use std::io::{self, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
@@ -13,7 +13,8 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 use saltpan_proto::local::{Call, Handle, MAX_FRAME_BYTES, PROTOCOL, Reply, ToNode, ToProgram};
 use saltpan_proto::{
-    ArrayId, ArraySpec, BLOCK_BYTES, CatalogChange, Error, Result, TxnId, check_name, codec,
+    ArrayId, ArraySpec, BLOCK_BYTES, CatalogChange, Error, ErrorKind, Result, TxnId, check_name,
+    codec,
 };
 use serde_json::json;
 
@@ -86,7 +87,7 @@ impl Connection {
     pub fn push(&mut self, bytes: &[u8]) -> Attempt<usize> {
         match self.socket.write(bytes) {
             Ok(written) => Ok(written),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(0),
             Err(_) => Err(Stopped),
         }
     }
@@ -223,7 +224,7 @@ impl Connection {
         let _ = poll(&mut [PollFd::new(&self.socket, until)], None);
         let mut chunk = [0; 64 << 10];
         match self.socket.read(&mut chunk) {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),
             Ok(0) | Err(_) => return Err(dropped()),
             Ok(len) => self.received.extend(&chunk[..len]),
         }
@@ -248,7 +249,12 @@ impl Connection {
 
 /// Whether the answer promises that nothing changed, and not because it was so already.
 pub fn is_refusal(answer: &Result<Reply>) -> bool {
-    !matches!(answer, Ok(_) | Err(Error::OutcomeUnknown(_) | Error::AlreadyExists(_)))
+    !matches!(
+        answer,
+        Ok(_)
+            | Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }
+                | Error { kind: ErrorKind::AlreadyExists, .. })
+    )
 }
 
 fn dropped() -> Stopped {

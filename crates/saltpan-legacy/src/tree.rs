@@ -47,7 +47,7 @@ pub fn convert(arrays: &[OldArray], scope: &Scope, operators: &[u32]) -> Result<
     let clashes = names_in_both_roles(arrays);
     if !clashes.is_empty() {
         let names = listed(clashes);
-        return Err(Error::BadValue(format!(
+        return Err(Error::bad_value(format!(
             "a name is now an array's or a group's, but these are both: {names}"
         )));
     }

@@ -180,7 +180,7 @@ impl ArraySpec {
         } else {
             return self.dims.iter().try_for_each(|dims| check_dims(dims, self.shape.len()));
         };
-        Err(Error::BadValue(format!("bad array {:?}: {problem}", self.name)))
+        Err(Error::bad_value(format!("bad array {:?}: {problem}", self.name)))
     }
 
     /// How long its texts and its fill value are together.
@@ -219,14 +219,14 @@ pub fn check_dims(dims: &[String], axes: usize) -> Result<()> {
     } else {
         return Ok(());
     };
-    Err(Error::BadValue(problem))
+    Err(Error::bad_value(problem))
 }
 
 /// Turns down attributes, a storage or a layout that is too long.
 pub(crate) fn check_text(text: &str) -> Result<()> {
     if text.len() > MAX_ATTRS_BYTES {
         let problem = "the attributes are over 1 MiB; store large values as arrays";
-        return Err(Error::BadValue(problem.into()));
+        return Err(Error::bad_value(problem));
     }
     Ok(())
 }
@@ -244,13 +244,13 @@ pub fn check_name(name: &str) -> Result<()> {
         return Ok(());
     };
     let shown: String = name.chars().take(80).collect();
-    Err(Error::BadValue(format!("bad name {shown:?}: {problem}; use one like \"ocean/temp\"")))
+    Err(Error::bad_value(format!("bad name {shown:?}: {problem}; use one like \"ocean/temp\"")))
 }
 
 /// Turns down a hidden name as the place for a user's data, since the pool deletes what is left there.
 pub fn check_not_staged(name: &str) -> Result<()> {
     if name.starts_with(STAGING_PREFIX) {
-        return Err(Error::BadValue(format!(
+        return Err(Error::bad_value(format!(
             "{name:?} is a name for unfinished writes, which the pool deletes; choose another"
         )));
     }

@@ -22,8 +22,8 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     match postcard::take_from_bytes(bytes) {
         Ok((value, [])) => Ok(value),
-        Ok(_) => Err(Error::BadValue("malformed message: trailing bytes".into())),
-        Err(error) => Err(Error::BadValue(format!("malformed message: {error}"))),
+        Ok(_) => Err(Error::bad_value("malformed message: trailing bytes")),
+        Err(error) => Err(Error::bad_value(format!("malformed message: {error}"))),
     }
 }
 
@@ -39,8 +39,8 @@ pub fn decode_weighed<T: DeserializeOwned>(
     match T::deserialize(&mut deserializer).and_then(|it| Ok((it, deserializer.finalize()?))) {
         Ok((value, [])) => Ok((Some(value), weight.get())),
         Err(_) if weight.get() > most_bytes => Ok((None, weight.get())),
-        Ok(_) => Err(Error::BadValue("malformed message: trailing bytes".into())),
-        Err(error) => Err(Error::BadValue(format!("malformed message: {error}"))),
+        Ok(_) => Err(Error::bad_value("malformed message: trailing bytes")),
+        Err(error) => Err(Error::bad_value(format!("malformed message: {error}"))),
     }
 }
 

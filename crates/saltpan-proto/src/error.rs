@@ -1,5 +1,6 @@
 //! The few ways in which a call can fail. Each kind says what the caller should do next.
 
+use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -9,60 +10,45 @@ use crate::TxnId;
 /// The result of any call into the pool.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call failed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Error {
-    /// No copy of some bytes can be reached. Bring a node back, or overwrite them.
-    #[error(
-        "bytes {}..{} of array {array:?} are lost: no copy can be reached; bring back a node that held them, or overwrite them",
-        bytes.start, bytes.end
-    )]
-    RangeLost {
-        /// The array's name.
-        array: String,
-        /// The first lost run, in bytes from the start of the array.
-        bytes: Range<u64>,
-    },
+/// Why a call failed. Callers decide by its kind and its reason, and never by its message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Error {
+    /// What the caller should do next.
+    pub kind: ErrorKind,
+    /// The cause, if callers tell it from others of its kind.
+    pub reason: Option<Reason>,
+    /// The array, group or snapshot that it is about, if callers need that.
+    pub name: Option<String>,
+    /// What to tell a user.
+    pub message: String,
+}
+
+/// What a failure means for the caller.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// No copy of this run of the named array's bytes can be reached. Bring a node back, or overwrite them.
+    RangeLost(Range<u64>),
     /// The call could not be served now, and changed nothing. Try again.
-    #[error("{0}")]
-    Unavailable(String),
+    Unavailable,
     /// The commit did not happen and never will. Run the transaction again.
-    #[error("the commit was refused: {0}")]
-    Refused(String),
+    Refused,
     /// A refusal for want of flash or quota. Delete something, then run the transaction again.
-    #[error("no space: {0}")]
-    NoSpace(String),
+    NoSpace,
     /// Contact was lost after the commit was sent. Ask any node for the outcome.
-    #[error("contact was lost after transaction {0} was sent; ask the pool for its outcome")]
     OutcomeUnknown(TxnId),
     /// There is no such array, group, snapshot, node or remembered transaction.
-    #[error("{0}")]
-    NotFound(String),
+    NotFound,
     /// The name is taken.
-    #[error("{0}")]
-    AlreadyExists(String),
+    AlreadyExists,
     /// The user may not do this.
-    #[error("{0}")]
-    PermissionDenied(String),
+    PermissionDenied,
     /// Waiting for these locks would never end. Declare all ranges in one transaction.
-    #[error("deadlock: {0}")]
-    Deadlock(String),
+    Deadlock,
     /// An index lies outside the array: NumPy's `IndexError`.
-    #[error("{0}")]
-    BadIndex(String),
+    BadIndex,
     /// Any other bad argument: NumPy's `ValueError`.
-    #[error("{0}")]
-    BadValue(String),
-    /// One of the kinds above, with a cause that a program may act on. See [`Self::without_reason`].
-    #[error("{message}")]
-    Because {
-        /// The cause.
-        reason: Reason,
-        /// The array, group or snapshot that it is about, if any.
-        name: Option<String>,
-        /// What to tell a user.
-        message: String,
-    },
+    BadValue,
 }
 
 /// A cause of failure that callers tell from others of its kind.
@@ -168,14 +154,33 @@ impl Reason {
         }
     }
 
+    /// The kind of the errors that have this cause.
+    fn kind(self) -> ErrorKind {
+        match self {
+            Self::Conflict(_) | Self::StageLost | Self::OtherRows => ErrorKind::Refused,
+            Self::StageGone | Self::IsGroup | Self::IsArray | Self::NoBatch | Self::Forgotten => {
+                ErrorKind::NotFound
+            }
+            Self::InDoubt
+            | Self::TornListing
+            | Self::NoChange
+            | Self::TooManyBatches
+            | Self::Starting
+            | Self::TeamBroken
+            | Self::NotKept => ErrorKind::Unavailable,
+            Self::Quota | Self::OldVersions => ErrorKind::NoSpace,
+            Self::TooLarge | Self::NotRepeatable => ErrorKind::BadValue,
+        }
+    }
+
     /// The error for it.
     pub fn error(self, message: impl Into<String>) -> Error {
-        Error::Because { reason: self, name: None, message: message.into() }
+        Error { reason: Some(self), ..Error::new(self.kind(), message) }
     }
 
     /// Likewise, about something that has a name.
     pub fn error_of(self, name: &str, message: String) -> Error {
-        Error::Because { reason: self, name: Some(name.into()), message }
+        Error { name: Some(name.into()), ..self.error(message) }
     }
 }
 
@@ -195,32 +200,150 @@ impl Conflict {
 }
 
 impl Error {
-    /// Its cause, if that has a type.
-    pub fn reason(&self) -> Option<Reason> {
-        match self {
-            Self::Because { reason, .. } => Some(*reason),
-            _ => None,
-        }
+    /// An error that has no reason and no name.
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, reason: None, name: None, message: message.into() }
     }
 
-    /// The error of the same kind that is not [`Self::Because`].
+    /// The same failure, for callers that need not know its cause because it has been dealt with.
     pub fn without_reason(self) -> Self {
-        let Self::Because { reason, message, .. } = self else { return self };
-        match reason {
-            Reason::Conflict(_) | Reason::StageLost | Reason::OtherRows => Self::Refused(message),
-            Reason::StageGone
-            | Reason::IsGroup
-            | Reason::IsArray
-            | Reason::NoBatch
-            | Reason::Forgotten => Self::NotFound(message),
-            Reason::InDoubt
-            | Reason::TornListing
-            | Reason::NoChange
-            | Reason::TooManyBatches
-            | Reason::Starting => Self::Unavailable(message),
-            Reason::Quota | Reason::OldVersions => Self::NoSpace(message),
-            Reason::TeamBroken | Reason::NotKept => Self::Unavailable(message),
-            Reason::TooLarge | Reason::NotRepeatable => Self::BadValue(message),
+        Self { reason: None, ..self }
+    }
+
+    /// See [`ErrorKind::RangeLost`]. `bytes` counts from the start of the array.
+    pub fn range_lost(array: impl Into<String>, bytes: Range<u64>) -> Self {
+        let array = array.into();
+        let message = format!(
+            "bytes {}..{} of array {array:?} are lost: no copy can be reached; bring back a node that held them, or overwrite them",
+            bytes.start, bytes.end
+        );
+        Self { name: Some(array), ..Self::new(ErrorKind::RangeLost(bytes), message) }
+    }
+
+    /// See [`ErrorKind::OutcomeUnknown`].
+    pub fn outcome_unknown(id: TxnId) -> Self {
+        let message = format!(
+            "contact was lost after transaction {id} was sent; ask the pool for its outcome"
+        );
+        Self::new(ErrorKind::OutcomeUnknown(id), message)
+    }
+
+    /// See [`ErrorKind::Unavailable`].
+    pub fn unavailable(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Unavailable, message)
+    }
+
+    /// See [`ErrorKind::Refused`].
+    pub fn refused(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Refused, message)
+    }
+
+    /// See [`ErrorKind::NoSpace`].
+    pub fn no_space(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::NoSpace, message)
+    }
+
+    /// See [`ErrorKind::NotFound`].
+    pub fn not_found(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::NotFound, message)
+    }
+
+    /// See [`ErrorKind::AlreadyExists`].
+    pub fn already_exists(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::AlreadyExists, message)
+    }
+
+    /// See [`ErrorKind::PermissionDenied`].
+    pub fn permission_denied(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::PermissionDenied, message)
+    }
+
+    /// See [`ErrorKind::Deadlock`].
+    pub fn deadlock(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::Deadlock, message)
+    }
+
+    /// See [`ErrorKind::BadIndex`].
+    pub fn bad_index(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::BadIndex, message)
+    }
+
+    /// See [`ErrorKind::BadValue`].
+    pub fn bad_value(message: impl Into<String>) -> Self {
+        Self::new(ErrorKind::BadValue, message)
+    }
+}
+
+impl fmt::Display for Error {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // A message that comes with a reason is a whole sentence. These others give only the cause.
+        let opening = match (&self.kind, self.reason) {
+            (ErrorKind::Refused, None) => "the commit was refused: ",
+            (ErrorKind::NoSpace, None) => "no space: ",
+            (ErrorKind::Deadlock, None) => "deadlock: ",
+            _ => "",
+        };
+        write!(out, "{opening}{}", self.message)
+    }
+}
+
+impl std::error::Error for Error {}
+
+/// An error as format 9 stores and sends it.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    RangeLost { array: String, bytes: Range<u64> },
+    Unavailable(String),
+    Refused(String),
+    NoSpace(String),
+    OutcomeUnknown(TxnId),
+    NotFound(String),
+    AlreadyExists(String),
+    PermissionDenied(String),
+    Deadlock(String),
+    BadIndex(String),
+    BadValue(String),
+    Because { reason: Reason, name: Option<String>, message: String },
+}
+
+impl From<Stored> for Error {
+    fn from(stored: Stored) -> Self {
+        match stored {
+            Stored::RangeLost { array, bytes } => Self::range_lost(array, bytes),
+            Stored::OutcomeUnknown(id) => Self::outcome_unknown(id),
+            Stored::Because { reason, name, message } => Self { name, ..reason.error(message) },
+            Stored::Unavailable(message) => Self::new(ErrorKind::Unavailable, message),
+            Stored::Refused(message) => Self::new(ErrorKind::Refused, message),
+            Stored::NoSpace(message) => Self::new(ErrorKind::NoSpace, message),
+            Stored::NotFound(message) => Self::new(ErrorKind::NotFound, message),
+            Stored::AlreadyExists(message) => Self::new(ErrorKind::AlreadyExists, message),
+            Stored::PermissionDenied(message) => Self::new(ErrorKind::PermissionDenied, message),
+            Stored::Deadlock(message) => Self::new(ErrorKind::Deadlock, message),
+            Stored::BadIndex(message) => Self::new(ErrorKind::BadIndex, message),
+            Stored::BadValue(message) => Self::new(ErrorKind::BadValue, message),
+        }
+    }
+}
+
+impl From<Error> for Stored {
+    fn from(Error { kind, reason, name, message }: Error) -> Self {
+        if let Some(reason) = reason {
+            return Self::Because { reason, name, message };
+        }
+        match kind {
+            ErrorKind::RangeLost(bytes) => {
+                Self::RangeLost { array: name.unwrap_or_default(), bytes }
+            }
+            ErrorKind::OutcomeUnknown(id) => Self::OutcomeUnknown(id),
+            ErrorKind::Unavailable => Self::Unavailable(message),
+            ErrorKind::Refused => Self::Refused(message),
+            ErrorKind::NoSpace => Self::NoSpace(message),
+            ErrorKind::NotFound => Self::NotFound(message),
+            ErrorKind::AlreadyExists => Self::AlreadyExists(message),
+            ErrorKind::PermissionDenied => Self::PermissionDenied(message),
+            ErrorKind::Deadlock => Self::Deadlock(message),
+            ErrorKind::BadIndex => Self::BadIndex(message),
+            ErrorKind::BadValue => Self::BadValue(message),
         }
     }
 }

@@ -166,6 +166,6 @@ impl FromStr for TxnId {
                 sequence,
             })
         };
-        parse().ok_or_else(|| Error::BadValue(format!("{text:?} is not a transaction id")))
+        parse().ok_or_else(|| Error::bad_value(format!("{text:?} is not a transaction id")))
     }
 }

@@ -29,11 +29,11 @@ impl Axis {
         match self {
             Self::At(at) => match u64::try_from(from_end(at)) {
                 Ok(position) if position < length => Ok((position, 1, 1)),
-                _ => Err(Error::BadIndex(format!(
+                _ => Err(Error::bad_index(format!(
                     "index {at} is out of bounds for axis {axis} with size {length}"
                 ))),
             },
-            Self::Slice { step: 0, .. } => Err(Error::BadValue("slice step cannot be zero".into())),
+            Self::Slice { step: 0, .. } => Err(Error::bad_value("slice step cannot be zero")),
             Self::Slice { start, stop, step } => {
                 let clip = |at| from_end(at).clamp(0, i128::from(length)) as u64;
                 let start = start.map_or(0, clip);
@@ -53,7 +53,7 @@ impl Index {
     /// their view.
     pub fn resolve(&self, shape: &[u64], item_bytes: u64) -> Result<(Selection, Vec<u64>)> {
         if self.0.len() > shape.len() {
-            return Err(Error::BadIndex(format!(
+            return Err(Error::bad_index(format!(
                 "too many indices for array: array is {}-dimensional, but {} were indexed",
                 shape.len(),
                 self.0.len()

@@ -69,7 +69,7 @@ pub fn check_page_size(page_bytes: usize) -> Result<()> {
     if page_bytes as u64 == crate::PAGE_BYTES {
         return Ok(());
     }
-    Err(Error::BadValue(format!(
+    Err(Error::bad_value(format!(
         "this kernel has pages of {} KiB, and saltpan needs 4 KiB; boot a kernel with such pages",
         page_bytes >> 10
     )))

@@ -61,7 +61,7 @@ pub enum Accepted {
 pub fn check_address(address: &str) -> Result<()> {
     check_socket_address(address)?;
     if address.starts_with("0.0.0.0:") || address.starts_with("[::]:") {
-        return Err(Error::BadValue(format!(
+        return Err(Error::bad_value(format!(
             "others cannot dial {address}; put it in `listen`, and the machine's name in `address`"
         )));
     }
@@ -76,7 +76,7 @@ pub fn check_socket_address(address: &str) -> Result<()> {
             && port.parse::<u16>().is_ok_and(|port| port != 0)
     });
     is_valid.then_some(()).ok_or_else(|| {
-        Error::BadValue(format!(
+        Error::bad_value(format!(
             "{address:?} is not an address; write one like \"host.example:461\""
         ))
     })

@@ -202,7 +202,7 @@ impl Revision {
         self.all_names().try_for_each(|name| check_name(name))?;
         if self.has_edits() && !self.moved_bytes.is_empty() {
             let problem = "one revision cannot both move bytes and change existing entries";
-            return Err(Error::BadValue(problem.into()));
+            return Err(Error::bad_value(problem));
         }
         self.edits.iter().try_for_each(Edit::check)
     }

@@ -63,12 +63,12 @@ pub fn check_ranges<'a>(ranges: impl ExactSizeIterator<Item = &'a Declared>) -> 
     let (count, mut axes) = (ranges.len(), 0);
     for range in ranges {
         if range.intent.axes() > MAX_AXES {
-            return Err(Error::BadIndex(format!("too many indices: the most is {MAX_AXES}")));
+            return Err(Error::bad_index(format!("too many indices: the most is {MAX_AXES}")));
         }
         axes += range.intent.axes();
     }
     if count > MAX_RANGES || axes > MAX_DECLARED_AXES {
-        return Err(Error::BadValue(format!(
+        return Err(Error::bad_value(format!(
             "a transaction may declare at most {MAX_RANGES} ranges, with {MAX_DECLARED_AXES} indices in all; join some of them, or use several transactions"
         )));
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use pyo3::exceptions::{PyIndexError, PyValueError};
 use pyo3::prelude::*;
-use saltpan_proto::{Error, NodeId, Reason, Result};
+use saltpan_proto::{Error, ErrorKind, NodeId, Reason, Result};
 
 /// A call that waits is polled ten times a second, so this many polls are 2 s.
 const POLLS_IN_A_STALL: u32 = 20;
@@ -125,38 +125,39 @@ pub fn timeout(seconds: Option<f64>) -> PyResult<Option<Duration>> {
 
 /// The exception, from `saltpan.errors`, that stands for an error.
 pub fn exception(py: Python<'_>, error: Error) -> PyErr {
-    made(py, &error.to_string(), error).map_or_else(|failure| failure, PyErr::from_value)
+    made(py, error).map_or_else(|failure| failure, PyErr::from_value)
 }
 
-fn made<'py>(py: Python<'py>, message: &str, error: Error) -> PyResult<Bound<'py, PyAny>> {
+fn made(py: Python<'_>, error: Error) -> PyResult<Bound<'_, PyAny>> {
+    let message = &error.to_string();
     let class = |name: &str| py.import("saltpan.errors")?.getattr(name);
     let plain = |name: &str| class(name)?.call1((message,));
-    match error {
-        Error::BadIndex(_) => py.get_type::<PyIndexError>().call1((message,)),
-        Error::BadValue(_) => py.get_type::<PyValueError>().call1((message,)),
-        Error::RangeLost { array, bytes } => {
-            class("RangeLost")?.call1((message, array, bytes.start, bytes.end))
+    let exception = match (error.reason, error.kind) {
+        (Some(Reason::Conflict(_)), _) => plain("Conflict"),
+        (Some(Reason::TeamBroken), _) => plain("TeamBroken"),
+        (Some(Reason::NotRepeatable), _) => plain("NotRepeatable"),
+        (Some(Reason::InDoubt), _) => plain("InDoubt"),
+        (_, ErrorKind::BadIndex) => py.get_type::<PyIndexError>().call1((message,)),
+        (_, ErrorKind::BadValue) => py.get_type::<PyValueError>().call1((message,)),
+        (_, ErrorKind::RangeLost(bytes)) => {
+            class("RangeLost")?.call1((message, &error.name, bytes.start, bytes.end))
         }
-        Error::OutcomeUnknown(id) => class("OutcomeUnknown")?.call1((message, id.to_string())),
-        Error::Unavailable(_) => plain("Unavailable"),
-        Error::Refused(_) => plain("Refused"),
-        Error::NoSpace(_) => plain("NoSpace"),
-        Error::NotFound(_) => plain("NotFound"),
-        Error::AlreadyExists(_) => plain("AlreadyExists"),
-        Error::PermissionDenied(_) => plain("PermissionDenied"),
-        Error::Deadlock(_) => plain("Deadlock"),
-        Error::Because { reason, ref name, .. } => {
-            let exception = match reason {
-                Reason::Conflict(_) => plain("Conflict")?,
-                Reason::TeamBroken => plain("TeamBroken")?,
-                Reason::NotRepeatable => plain("NotRepeatable")?,
-                Reason::InDoubt => plain("InDoubt")?,
-                _ => made(py, message, error.clone().without_reason())?,
-            };
-            exception.setattr("reason", reason.word())?;
-            exception.setattr("name", name).map(|()| exception)
+        (_, ErrorKind::OutcomeUnknown(id)) => {
+            class("OutcomeUnknown")?.call1((message, id.to_string()))
         }
+        (_, ErrorKind::Unavailable) => plain("Unavailable"),
+        (_, ErrorKind::Refused) => plain("Refused"),
+        (_, ErrorKind::NoSpace) => plain("NoSpace"),
+        (_, ErrorKind::NotFound) => plain("NotFound"),
+        (_, ErrorKind::AlreadyExists) => plain("AlreadyExists"),
+        (_, ErrorKind::PermissionDenied) => plain("PermissionDenied"),
+        (_, ErrorKind::Deadlock) => plain("Deadlock"),
+    }?;
+    if let Some(reason) = error.reason {
+        exception.setattr("reason", reason.word())?;
+        exception.setattr("name", error.name)?;
     }
+    Ok(exception)
 }
 
 /// For an argument that is not the JSON that it should be.

@@ -40,7 +40,7 @@ impl ClassicFile {
     ) -> PyResult<Bound<'py, PyBytes>> {
         let load = |array, from, out: &mut [u8]| match arrays {
             Some(arrays) => arrays.inner.read_into(array, from, out),
-            None => Err(Error::BadValue("the file has variables, but no arrays were given".into())),
+            None => Err(Error::bad_value("the file has variables, but no arrays were given")),
         };
         PyBytes::new_with(py, len, |out| waiting(py, || self.0.read(offset, out, load)))
     }

@@ -29,7 +29,7 @@ pub fn pin_tree(
         });
         let positions = chosen.map_err(|error| {
             raised = Some(error);
-            Error::BadValue("no arrays were chosen".into())
+            Error::bad_value("no arrays were chosen")
         })?;
         Ok(positions.into_iter().filter_map(|at| listing.arrays.get(at).cloned()).collect())
     };

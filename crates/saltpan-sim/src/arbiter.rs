@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_proto::directory::{Applied, Command, Commit};
-use saltpan_proto::{Committed, Error, Outcome, TxnId};
+use saltpan_proto::{Committed, Error, ErrorKind, Outcome, TxnId};
 use saltpan_runtime::fake::SeededRng;
 use tokio::time::sleep;
 
@@ -47,15 +47,21 @@ pub async fn ask(cluster: &Cluster, rng: &SeededRng, index: usize) {
             || node.control.last_rebuild().is_some_and(|it| id.incarnation < it.0);
         match node.engine.outcome(&operator(), id).await {
             // The checker holds it to all that a refusal promises.
-            Err(Error::NotFound(_)) if predates_rebuild() => Ok(Outcome::Refused),
+            Err(Error { kind: ErrorKind::NotFound, reason: None, .. }) if predates_rebuild() => {
+                Ok(Outcome::Refused)
+            }
             outcome => outcome,
         }
     };
     let outcome = match cluster.on_any(rng, question).await {
         Some(Ok(outcome)) => outcome,
-        Some(Err(Error::Unavailable(_))) | None => return,
+        Some(Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })) | None => return,
         // Until the operator has settled what a rebuild left in doubt.
-        Some(Err(Error::OutcomeUnknown(_))) if cluster.scenario.has_histories => return,
+        Some(Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }))
+            if cluster.scenario.has_histories =>
+        {
+            return;
+        }
         Some(Err(error)) => panic!("the outcome of {id} is kept for a day, yet: {error}"),
     };
     tracing::debug!(target: "sim", "the outcome of {id} is {outcome:?}");

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{CatalogChange, Error};
+use saltpan_proto::{CatalogChange, Error, ErrorKind};
 use saltpan_runtime::fake::SeededRng;
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
@@ -72,7 +72,7 @@ async fn read_or_heal(
     };
     let look = async || match perform(Purpose::Read, Slice::ALL).await {
         Some(Ok(())) => Ok(()),
-        Some(Err(error @ Error::RangeLost { .. })) => {
+        Some(Err(error @ Error { kind: ErrorKind::RangeLost(_), .. })) => {
             join_all((0..24).map(|row| perform(Purpose::Read, Slice::of(row..row + 1)))).await;
             let written = perform(Purpose::Write, Slice::ALL).await;
             Err(format!("{error}; overwriting gave {written:?}"))
@@ -87,7 +87,7 @@ async fn delete(cluster: &Cluster, rng: &SeededRng, array: Array) -> Result<(), 
         node.engine.catalog(&operator(), CatalogChange::Delete { name: array.name() }).await
     };
     let look = async || match cluster.on_any(rng, delete).await {
-        Some(Ok(()) | Err(Error::NotFound(_))) => Ok(()),
+        Some(Ok(()) | Err(Error { kind: ErrorKind::NotFound, reason: None, .. })) => Ok(()),
         other => Err(format!("deleting {array:?} gives {other:?}")),
     };
     eventually(Promise::Progress, look).await.map(drop)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use saltpan_proto::{Committed, Error, Outcome, Result, TxnId, Version};
+use saltpan_proto::{Committed, Error, ErrorKind, Outcome, Result, TxnId, Version};
 
 use crate::arrays::{Array, Tile};
 
@@ -104,7 +104,7 @@ impl Txn {
     pub fn told(&self) -> Option<Outcome> {
         match &self.commit_returned {
             Some((_, Ok(_))) => Some(Outcome::Committed),
-            Some((_, Err(Error::OutcomeUnknown(_)))) => None,
+            Some((_, Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }))) => None,
             Some((_, Err(_))) => Some(Outcome::Refused),
             None => (self.is_over && self.commit_called.is_none()).then_some(Outcome::Refused),
         }

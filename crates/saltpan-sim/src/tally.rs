@@ -55,6 +55,5 @@ pub fn counts(mut history: History) -> BTreeMap<String, u64> {
 
 /// The name of the error's kind.
 fn kind(error: &Error) -> String {
-    let error = error.clone().without_reason();
-    format!("{error:?}").chars().take_while(|c| c.is_alphabetic()).collect()
+    format!("{:?}", error.kind).chars().take_while(|c| c.is_alphabetic()).collect()
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use saltpan_client::team::record::{Phase, Plan, Record, digest, folder_digest};
-use saltpan_client::{Error, Pool, Reason, limit_restart_wait};
+use saltpan_client::{Error, ErrorKind, Pool, Reason, limit_restart_wait};
 use saltpan_proto::team::{TeamCall, TeamReply};
 
 use super::CONTACT_LIMIT;
@@ -23,8 +23,9 @@ pub fn admit(launch: &Launch) -> Result<Plan> {
     // Any stand-in will do, so the job does not wait for one that has gone.
     let (usual, started) = (limit_restart_wait(Some(Duration::ZERO)), Instant::now());
     let may_pass = |error: &anyhow::Error| {
-        let error = error.downcast_ref().cloned().map(Error::without_reason);
-        matches!(error, Some(Error::Unavailable(_))) && started.elapsed() < CONTACT_LIMIT
+        let error = error.downcast_ref();
+        matches!(error, Some(Error { kind: ErrorKind::Unavailable, .. }))
+            && started.elapsed() < CONTACT_LIMIT
     };
     let mut admitted = admit_through(&pool, launch);
     while admitted.as_ref().is_err_and(may_pass) {
@@ -81,8 +82,11 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
         };
         match changed {
             // Another launcher was first.
-            Err(Error::AlreadyExists(_) | Error::Because { reason: Reason::Conflict(_), .. }) => {}
-            Err(Error::OutcomeUnknown(_)) => {}
+            Err(
+                Error { kind: ErrorKind::AlreadyExists, .. }
+                | Error { reason: Some(Reason::Conflict(_)), .. },
+            ) => {}
+            Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }) => {}
             changed => changed?,
         }
     }

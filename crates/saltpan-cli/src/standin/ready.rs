@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::recovery::Resume;
-use saltpan_proto::{Error, NodeId};
+use saltpan_proto::{Error, ErrorKind, NodeId};
 
 use super::launch::Started;
 use super::layout::StandIns;
@@ -56,7 +56,7 @@ pub fn wait(
         if let Some(id) = only.filter(|&id| is_out_of_service(&report, id)) {
             // Its lease may have ended since the report. It then joins again by itself.
             match target::connect(Some(pool))?.undrain(id) {
-                Ok(()) | Err(Error::Unavailable(_)) => {}
+                Ok(()) | Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }) => {}
                 Err(error) => return Err(error.into()),
             }
         }

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use saltpan_proto::Error;
 use saltpan_proto::status::PoolStatus;
+use saltpan_proto::{Error, ErrorKind};
 
 pub use self::report::{Health, Node, Report};
 use crate::standin::{StandIns, oom_kills};
@@ -46,12 +46,16 @@ pub fn ping(target: &Target) -> Result<()> {
     let pool = target.connect()?;
     pool.check_diallable()?;
     match pool.open("ping") {
-        Ok(_) | Err(Error::NotFound(_) | Error::PermissionDenied(_)) => {}
+        Ok(_)
+        | Err(
+            Error { kind: ErrorKind::NotFound, reason: None, .. }
+            | Error { kind: ErrorKind::PermissionDenied, .. },
+        ) => {}
         Err(error) => return Err(error.into()),
     }
     let pid = saltpan_node::presence(pool.socket()).pid.unwrap_or(0);
     let but = match pool.check_in_service() {
-        Err(Error::Unavailable(_)) => ", but takes no writes",
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }) => ", but takes no writes",
         checked => checked.map(|()| "")?,
     };
     println!("node {} answers, as process {pid}{but}", pool.node());

@@ -25,7 +25,9 @@ use crate::remote::{Remote, RemoteRange};
 use crate::team::Complaint;
 use crate::trap::Span;
 use crate::view_spec::{InitialBytes, ViewSpec};
-use crate::{Error, Hints, Opened, Result, background, lock, mapping, restart_wait, system_error};
+use crate::{
+    Error, ErrorKind, Hints, Opened, Result, background, lock, mapping, restart_wait, system_error,
+};
 
 /// The offsets that a view's span covers: whole pages.
 pub(super) fn pages_of(grid: BlockGrid) -> Range<u64> {
@@ -438,7 +440,7 @@ impl Backing {
             .places(&runs)
             .try_for_each(|(run, place)| self.overflow.read(run.start, &mut bytes[place]));
         read.map_err(|error| {
-            Error::NoSpace(format!("the file that had its last writes failed: {error}"))
+            Error::no_space(format!("the file that had its last writes failed: {error}"))
         })
     }
 
@@ -531,7 +533,9 @@ impl Backing {
     /// anew, but cannot bring back the bytes of an array.
     pub(super) fn complain(&self, error: &Error) {
         match error {
-            Error::RangeLost { .. } if self.opened.is_none() => Complaint::Read.make(),
+            Error { kind: ErrorKind::RangeLost(_), .. } if self.opened.is_none() => {
+                Complaint::Read.make()
+            }
             _ => Complaint::Read.make_about(error),
         }
     }

@@ -28,7 +28,7 @@ use crate::interrupt::running_time;
 use crate::link::Link;
 use crate::memory::Slot;
 use crate::trap::Fault;
-use crate::{BLOCK_BYTES, Error, Result, background, mapping};
+use crate::{BLOCK_BYTES, Error, ErrorKind, Result, background, mapping};
 
 /// How soon to look again when only time can make room.
 const RECHECK: Duration = Duration::from_micros(500);
@@ -416,9 +416,10 @@ impl Server {
             return waiters.for_each(|waiter| waiter.await_node(Instant::now()));
         }
         let may_ask_again = !view.backing.link().is_broken() || view.backing.is_returning();
-        let is_unavailable = matches!(error, Error::Unavailable(_));
+        let is_unavailable =
+            matches!(error, Error { kind: ErrorKind::Unavailable, reason: None, .. });
         // Holders count as gone after a few seconds. A pin can report that, but a thread can only die.
-        let may_return = matches!(error, Error::RangeLost { .. }) && view.backing.is_saved();
+        let may_return = matches!(error.kind, ErrorKind::RangeLost(_)) && view.backing.is_saved();
         let error = view.backing.refusal().unwrap_or(error);
         let is_hopeless = |waiter: &mut Waiter| {
             let may_pass =

@@ -83,7 +83,7 @@ impl Pin {
         if ranges.iter().all(|(range, _)| is_pinned(&range.array)) {
             return Ok(txn);
         }
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "version {} was not kept while this program's node was away; open it again",
             self.version
         )))

@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use saltpan_proto::PASSING_PREFIX;
 
 use crate::team::guard;
-use crate::{CatalogChange, Error, Listing, Pool, Result};
+use crate::{CatalogChange, Error, ErrorKind, Listing, Pool, Result};
 
 /// One that is older was left by a program that died with its node.
 const MOST_AGE_S: u64 = 600;
@@ -39,16 +39,16 @@ impl<'a> PassingSnapshot<'a> {
         let (name, prefix) = (snapshot.name.clone(), prefix.to_owned());
         let lost = format!("contact was lost while {prefix:?} was opened; try again");
         match guard::exempt(|| pool.change(CatalogChange::CreateSnapshot { name, prefix })) {
-            Err(Error::OutcomeUnknown(_)) => Err(Error::Unavailable(lost)),
+            Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }) => Err(Error::unavailable(lost)),
             made => made.map(|()| snapshot),
         }
     }
 
     pub(super) fn open(&self) -> Result<Listing> {
-        self.pool.open_snapshot(&self.name).map_err(|error| match error.clone().without_reason() {
+        self.pool.open_snapshot(&self.name).map_err(|error| match error {
             // It went with the connection that made it.
-            Error::NotFound(_) => {
-                Error::Unavailable("contact with the node was lost; try again".into())
+            Error { kind: ErrorKind::NotFound, .. } => {
+                Error::unavailable("contact with the node was lost; try again")
             }
             _ => error,
         })

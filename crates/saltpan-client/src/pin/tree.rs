@@ -14,7 +14,8 @@ use super::passing::PassingSnapshot;
 use crate::remote::Remote;
 use crate::team::guard;
 use crate::{
-    ArrayId, ArrayInfo, Error, Listing, PinnedArray, Pool, Reach, Reason, Result, Version,
+    ArrayId, ArrayInfo, Error, ErrorKind, Listing, PinnedArray, Pool, Reach, Reason, Result,
+    Version,
 };
 
 /// A program that was suspended between its listing and its pin may find the version collected.
@@ -72,7 +73,7 @@ impl Pool {
                 return Ok(tree);
             }
         }
-        Err(Error::Unavailable(format!(
+        Err(Error::unavailable(format!(
             "{name:?} keeps changing faster than this program can pin it; try later"
         )))
     }
@@ -94,7 +95,7 @@ impl Pool {
 
     /// A version after which an array's bytes and length have not changed, up to one that is held.
     pub fn last_change(&self, array: ArrayId, at: Version) -> Result<Version> {
-        let gone = || Error::Unavailable(format!("array {array} has no version {at} any more"));
+        let gone = || Error::unavailable(format!("array {array} has no version {at} any more"));
         Ok(Pin::new(self, &[array], at)?.ok_or_else(gone)?.1[0].last_change)
     }
 
@@ -107,7 +108,7 @@ impl Pool {
         let mut _hold = None;
         let before_page = || self.hold_versions().map(|hold| _hold = Some(hold));
         let (listing, _snapshot) = match self.whole_with(asked.clone(), before_page) {
-            Err(torn) if torn.reason() == Some(Reason::TornListing) => {
+            Err(torn) if torn.reason == Some(Reason::TornListing) => {
                 let names = ArrayListing { with_attrs: false, ..asked.clone() };
                 let seen = self.one_pass(names.clone())?;
                 // A caller who will be refused should not pay for a snapshot first.
@@ -115,7 +116,7 @@ impl Pool {
                 let top = asked.reach.top(&asked.prefix, &seen.ancestors);
                 let snapshot = match PassingSnapshot::create(self, top) {
                     // The names may yet rest, or room be freed.
-                    Err(full) if matches!(full.clone().without_reason(), Error::NoSpace(_)) => {
+                    Err(full) if matches!(full.kind, ErrorKind::NoSpace) => {
                         return Ok(None);
                     }
                     snapshot => snapshot?,

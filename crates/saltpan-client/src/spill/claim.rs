@@ -82,7 +82,7 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
         "" => None,
         "all" => Some(usize::MAX),
         size => {
-            let bad = |why| Error::BadValue(format!("{LIMIT_VARIABLE}: {why}"));
+            let bad = |why| Error::bad_value(format!("{LIMIT_VARIABLE}: {why}"));
             Some(size.parse::<Size>().map_err(bad)?.0 as usize)
         }
     };
@@ -91,7 +91,7 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
         "always" => true,
         other => {
             let problem = format!("{SPILL_VARIABLE} is {other:?}; set it to always, or unset it");
-            return Err(Error::BadValue(problem));
+            return Err(Error::bad_value(problem));
         }
     };
     let own_socket = std::env::var_os("SALTPAN_SOCKET").map(PathBuf::from);

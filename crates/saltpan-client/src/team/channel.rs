@@ -104,7 +104,7 @@ impl Channel {
     pub fn leave(&mut self, cause: Option<&Error>) {
         if let Standing::Seated(seat) = &self.standing {
             seat.give_up();
-            let cause = cause.filter(|it| it.reason() == Some(Reason::TeamBroken)).cloned();
+            let cause = cause.filter(|it| it.reason == Some(Reason::TeamBroken)).cloned();
             self.standing = Standing::Left(cause.unwrap_or_else(|| {
                 Reason::TeamBroken.error("the team is broken: this rank gave up a call or a step")
             }));
@@ -138,7 +138,7 @@ impl Channel {
             let result = self.counted_round(op, now, !later.is_empty())?;
             let combined = result.parts.first().map_or(&[][..], |(_, bytes)| bytes);
             if combined.len() != now.len() {
-                return Err(Error::BadValue(format!("the result of {op} has another length")));
+                return Err(Error::bad_value(format!("the result of {op} has another length")));
             }
             now.copy_from_slice(combined);
             rest = later;
@@ -211,7 +211,7 @@ impl Standing {
         match self {
             Self::Seated(seat) => Ok(seat),
             Self::Left(error) => Err(error.clone()),
-            Self::Alone => Err(Error::BadValue("a team of one has no seat".into())),
+            Self::Alone => Err(Error::bad_value("a team of one has no seat")),
         }
     }
 }

@@ -172,5 +172,5 @@ fn take<T: DeserializeOwned>(rest: &mut &[u8]) -> Result<Option<T>> {
 }
 
 fn overwritten() -> Error {
-    Error::BadValue("the job's record has been overwritten".into())
+    Error::bad_value("the job's record has been overwritten")
 }

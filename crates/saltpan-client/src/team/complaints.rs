@@ -9,7 +9,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use super::environment;
 use super::record::digest;
-use crate::Error;
+use crate::{Error, ErrorKind};
 
 /// More than the kernel queues, so that only a stranger's flood is left unread.
 const MOST_AT_ONCE: usize = 1024;
@@ -26,7 +26,7 @@ pub enum Complaint {
 impl Complaint {
     /// Makes it if the error is one that may pass.
     pub(crate) fn make_about(self, error: &Error) {
-        if matches!(error, Error::Unavailable(_)) {
+        if matches!(error, Error { kind: ErrorKind::Unavailable, reason: None, .. }) {
             self.make();
         }
     }

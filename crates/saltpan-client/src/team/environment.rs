@@ -149,7 +149,7 @@ fn from_scheduler() -> Result<((u32, u32), String)> {
         if !is_named && proxy.is_none() && slurm_step()?.is_none() && size > 1 {
             let problem =
                 "this mpiexec does not name its job; set SALTPAN_JOB to a name of its own";
-            return Err(Error::BadValue(problem.into()));
+            return Err(Error::bad_value(problem));
         }
         return Ok(((rank, size), format!("pmi:{key}:{}", proxy.unwrap_or_default())));
     }
@@ -192,7 +192,7 @@ fn proxy_key(has_all_ranks: bool) -> Option<String> {
 
 fn place(rank: &str, size: &str) -> Result<(u32, u32)> {
     let found = number(rank)?.zip(number(size)?).filter(|(rank, size)| rank < size);
-    found.ok_or_else(|| Error::BadValue(format!("{rank} must be set, and be less than {size}")))
+    found.ok_or_else(|| Error::bad_value(format!("{rank} must be set, and be less than {size}")))
 }
 
 fn text(name: &str) -> Option<String> {
@@ -202,7 +202,7 @@ fn text(name: &str) -> Option<String> {
 fn number<T: FromStr>(name: &str) -> Result<Option<T>> {
     let parse = |text: String| {
         text.parse()
-            .map_err(|_| Error::BadValue(format!("{name} is {text:?}; give a whole number")))
+            .map_err(|_| Error::bad_value(format!("{name} is {text:?}; give a whole number")))
     };
     text(name).map(parse).transpose()
 }

@@ -23,7 +23,7 @@ impl Fence {
     /// Puts the cause in place of a conflict over a job's record, which trying again cannot help.
     pub(super) fn explain(error: Error) -> Error {
         match &error {
-            Error::Because { reason: Reason::Conflict(conflict), name: Some(name), .. }
+            Error { reason: Some(Reason::Conflict(conflict)), name: Some(name), .. }
                 if is_job_record(name) && *conflict != saltpan_proto::Conflict::Written =>
             {
                 Break::Superseded.into()

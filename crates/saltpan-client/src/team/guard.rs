@@ -17,8 +17,8 @@ use super::seat::Seat;
 use super::{descendants, environment, file_log, inputs, overtaking, pins, targets};
 use crate::per_process::PerProcess;
 use crate::{
-    ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, Hints, Intent, Pool, Reason,
-    Result, Revision, Transaction, TxnId, Version, lock,
+    ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, ErrorKind, Hints, Intent,
+    Pool, Reason, Result, Revision, Transaction, TxnId, Version, lock,
 };
 
 // This is atomic, so that a forked child inherits it and no lock.
@@ -390,8 +390,12 @@ pub(crate) fn is_as_asked(found: &ArraySpec, asked: &ArraySpec) -> bool {
 
 /// Tells the launcher if a call outside the steps has failed for want of contact.
 pub(crate) fn report(error: Error) -> Error {
-    if matches!(error, Error::Unavailable(_) | Error::Refused(_) | Error::OutcomeUnknown(_))
-        && is_job()
+    if matches!(
+        error,
+        Error { kind: ErrorKind::Unavailable, reason: None, .. }
+            | Error { kind: ErrorKind::Refused, reason: None, .. }
+            | Error { kind: ErrorKind::OutcomeUnknown(_), .. }
+    ) && is_job()
     {
         explain(error.clone());
     }
@@ -400,14 +404,14 @@ pub(crate) fn report(error: Error) -> Error {
 
 /// Tells the launcher if the pool has failed a call of a step. If the team is broken, that is why.
 pub(super) fn explain(error: Error) -> Error {
-    let may_pass = error.reason() == Some(Reason::NoBatch)
+    let may_pass = error.reason == Some(Reason::NoBatch)
         || matches!(
-            error.clone().without_reason(),
-            Error::Unavailable(_) | Error::Refused(_) | Error::OutcomeUnknown(_)
+            error.kind,
+            ErrorKind::Unavailable | ErrorKind::Refused | ErrorKind::OutcomeUnknown(_)
         );
     let seat = local().seat.clone().filter(|_| may_pass);
     match seat {
-        _ if error.reason() == Some(Reason::TeamBroken) => error,
+        _ if error.reason == Some(Reason::TeamBroken) => error,
         Some(seat) => seat.call(&TeamCall::Note(Note::Disturbed)).err().unwrap_or(error),
         None => error,
     }

@@ -433,7 +433,7 @@ impl Input {
         if let Some(since) = since.filter(is_newer).filter(|_| !pins::steps_have_changed(array)) {
             for (index, _) in self.ranges.values() {
                 match pool.wait_for_change(array, index.clone(), since, Some(Duration::ZERO)) {
-                    Err(error) if error.reason() == Some(Reason::NoChange) => {}
+                    Err(error) if error.reason == Some(Reason::NoChange) => {}
                     changed => return changed.map(|_| true),
                 }
             }

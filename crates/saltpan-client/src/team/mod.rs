@@ -105,7 +105,7 @@ impl Team {
     pub fn broadcast(&self, bytes: &[u8], root: u32) -> Result<Vec<u8>> {
         if root >= self.size {
             let size = self.size;
-            return Err(Error::BadValue(format!("there is no rank {root} in a team of {size}")));
+            return Err(Error::bad_value(format!("there is no rank {root} in a team of {size}")));
         }
         let own = if root == self.rank { bytes } else { &[] };
         Ok(self.calls()?.0.exchange(Op::Broadcast { root }, own)?.remove(&root).unwrap_or_default())
@@ -191,7 +191,7 @@ impl Team {
     }
 
     fn calls(&self) -> Result<MutexGuard<'_, (Channel, Steps)>> {
-        let refuse = |problem: &str| Err(Error::BadValue(problem.into()));
+        let refuse = |problem: &str| Err(Error::bad_value(problem));
         match self.calls.try_lock() {
             _ if self.pid != std::process::id() => refuse("a forked child is no rank of the team"),
             Ok(calls) => Ok(calls),

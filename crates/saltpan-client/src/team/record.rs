@@ -13,7 +13,7 @@ use twox_hash::XxHash3_128;
 use super::checkpoint::{self, Checkpoint};
 pub use super::fence::Fence;
 use super::guard::exempt;
-use crate::{ArrayInfo, ArraySpec, Edit, Error, NodeId, Pool, Result, Revision};
+use crate::{ArrayInfo, ArraySpec, Edit, Error, ErrorKind, NodeId, Pool, Result, Revision};
 
 /// A user keeps this many records. Beyond that, the oldest go if they are finished or [`STALE_S`] old.
 const KEPT_RECORDS: usize = 256;
@@ -129,9 +129,11 @@ impl Record {
 
     /// That of any user's job.
     pub fn read_of(pool: &Pool, uid: u32, name: &str) -> Result<Option<Self>> {
-        match pool.open(&format!("{JOBS_PREFIX}{uid}/{name}")).map_err(Error::without_reason) {
+        match pool.open(&format!("{JOBS_PREFIX}{uid}/{name}")) {
             Ok(array) => Self::parse(array, uid).map(Some),
-            Err(Error::NotFound(_) | Error::BadValue(_)) => Ok(None),
+            Err(
+                Error { kind: ErrorKind::NotFound, .. } | Error { kind: ErrorKind::BadValue, .. },
+            ) => Ok(None),
             Err(error) => Err(error),
         }
     }
@@ -152,11 +154,11 @@ impl Record {
         let name = &array.spec.name;
         check_owner(name, array.access.owner, uid)?;
         let plan = serde_json::from_str(&array.spec.attrs)
-            .map_err(|_| Error::BadValue(format!("{name:?} is no job's record; delete it")))?;
+            .map_err(|_| Error::bad_value(format!("{name:?} is no job's record; delete it")))?;
         Ok(Self { plan, array })
     }
 
-    /// Fails with [`Error::AlreadyExists`] if there is one.
+    /// Fails with `AlreadyExists` if there is one.
     pub fn create(pool: &Pool, name: &str, plan: &Plan) -> Result<()> {
         let folder = format!("{JOBS_PREFIX}{}", own_uid());
         let spec = ArraySpec {
@@ -235,7 +237,7 @@ fn prune(pool: &Pool, folder: &str) -> Result<()> {
 
 fn check_owner(name: &str, owner: u32, uid: u32) -> Result<()> {
     let problem = || format!("{name:?} belongs to user {owner}; ask an operator to delete it");
-    (owner == uid).then_some(()).ok_or_else(|| Error::PermissionDenied(problem()))
+    (owner == uid).then_some(()).ok_or_else(|| Error::permission_denied(problem()))
 }
 
 fn json(plan: &Plan) -> String {

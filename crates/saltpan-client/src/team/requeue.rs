@@ -10,7 +10,7 @@ use saltpan_proto::team::Break;
 
 use super::environment;
 use super::record::{Fence, Phase, Plan, Record, digest, folder_digest};
-use crate::{Error, Pool, Reason, Result};
+use crate::{Error, ErrorKind, Pool, Reason, Result};
 
 const ADVICE: &str = "give each run of the script its own name in SALTPAN_JOB";
 
@@ -67,8 +67,8 @@ impl<'a> Run<'a> {
             };
             match claimed {
                 // A run beside this one was first.
-                Err(Error::AlreadyExists(_)) => {}
-                Err(Error::Because { reason: Reason::Conflict(_), .. }) => {}
+                Err(Error { kind: ErrorKind::AlreadyExists, .. }) => {}
+                Err(Error { reason: Some(Reason::Conflict(_)), .. }) => {}
                 claimed => return claimed,
             }
         }

@@ -19,7 +19,8 @@ use super::trail::Trail;
 use super::{exit, guard, outputs};
 use crate::interrupt::WaitLimit;
 use crate::{
-    Error, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId, Version,
+    Error, ErrorKind, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId,
+    Version,
 };
 
 /// How long ranks wait for their launcher to move them off a draining node.
@@ -246,8 +247,8 @@ impl Steps {
         match self.position {
             Position::Outside => {}
             Position::Ended => self.end_loop()?,
-            Position::Abandoned(step) => return Err(Error::BadValue(exit::abandoned(step))),
-            _ => return Err(Error::BadValue("loops of steps cannot be nested".into())),
+            Position::Abandoned(step) => return Err(Error::bad_value(exit::abandoned(step))),
+            _ => return Err(Error::bad_value("loops of steps cannot be nested")),
         }
         guard::start_steps()?;
         if self.loops == 0 && count > 0 {
@@ -437,7 +438,7 @@ impl Steps {
                 return Ok(Vote { place, finishes, may_restart, warning, state, report, opening });
             }
         };
-        Err(Error::BadValue(problem))
+        Err(Error::bad_value(problem))
     }
 
     /// Rank 0's work between two steps.
@@ -496,9 +497,9 @@ impl Steps {
             revision = Some(Revision { expected, ..Revision::default() });
         }
         let version = match batch.commit_revised(revision) {
-            Err(Error::OutcomeUnknown(id)) => match pool.outcome(id)? {
+            Err(Error { kind: ErrorKind::OutcomeUnknown(id), .. }) => match pool.outcome(id)? {
                 Outcome::Committed => pool.version()?,
-                Outcome::Refused => return Err(Error::Refused("contact was lost".into())),
+                Outcome::Refused => return Err(Error::refused("contact was lost")),
             },
             committed => committed?.version,
         };
@@ -542,5 +543,5 @@ fn flush_files() {
 }
 
 fn no_step() -> Error {
-    Error::BadValue("no step is open".into())
+    Error::bad_value("no step is open")
 }

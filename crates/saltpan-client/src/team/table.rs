@@ -55,7 +55,7 @@ impl Table {
         let limit = WaitLimit::interruptible(Some(wire::GREETING_LIMIT));
         let greeted = wire::greet_with(socket, Call::TeamTable(team.clone()), limit)?;
         let file = greeted.descriptors.first().ok_or_else(|| {
-            Error::Unavailable("the team's shared memory did not arrive; check `ulimit -n`".into())
+            Error::unavailable("the team's shared memory did not arrive; check `ulimit -n`")
         })?;
         let (own, ranks) = (formed.local_rank as usize, formed.local_ranks as usize);
         let gathered = team.size as usize * (formed.limits.allgather_bytes as usize + ENTRY_BYTES);
@@ -137,7 +137,7 @@ impl Table {
     fn read<T: DeserializeOwned>(&self, cell: usize) -> Result<T> {
         // SAFETY: the cell lies within the mapping, and no rank writes it now (see the module).
         postcard::from_bytes(unsafe { &*self.cell(cell) })
-            .map_err(|_| Error::BadValue("a rank has overwritten the team's shared memory".into()))
+            .map_err(|_| Error::bad_value("a rank has overwritten the team's shared memory"))
     }
 }
 

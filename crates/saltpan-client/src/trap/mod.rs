@@ -155,7 +155,7 @@ impl Trap {
             "user" => userfault(false),
             "signal" => signal(),
             other => {
-                return Err(Error::BadValue(format!(
+                return Err(Error::bad_value(format!(
                     "{MECHANISM_VARIABLE} is {other:?}; set it to userfaultfd, user or signal, or unset it"
                 )));
             }

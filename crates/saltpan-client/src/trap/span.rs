@@ -54,13 +54,13 @@ impl Span {
                 let zeros = heritage.map(Heritage::zeros).unwrap_or_default();
                 Some(Arc::new(SpillPages::new(userfault, zeros)))
             }
-            (_, Some(_)) => return Err(Error::Unavailable("it may not use userfaultfd".into())),
+            (_, Some(_)) => return Err(Error::unavailable("it may not use userfaultfd")),
             (_, None) => None,
         };
         let trap = of_spills.unwrap_or(trap);
         if !trap.is_open() || empty.as_ref().is_some_and(|it| it.get().is_err()) {
             let problem = "the program has closed the library's descriptors; begin again";
-            return Err(Error::Unavailable(problem.into()));
+            return Err(Error::unavailable(problem));
         }
         let is_counted = rights == Rights::ReadWrite && bytes >= LEAST_UNCOUNTED_BYTES;
         let empty = match &trap.mechanism {
@@ -86,14 +86,14 @@ impl Span {
             None => Ok(mapping),
         });
         let mapping = mapping.map_err(|error| {
-            Error::Unavailable(format!(
+            Error::unavailable(format!(
                 "cannot reserve {bytes} bytes of address space for a view: {error}; a process has \
                  about 90 TB in one piece, so drop views that are no longer needed, or open a part"
             ))
         })?;
         let armed = trap.arm(mapping, rights, empty.is_none());
         let mapping = armed.map_err(|error| match commit_limit() {
-            Some(limit) if error == Errno::NOMEM => Error::Unavailable(format!(
+            Some(limit) if error == Errno::NOMEM => Error::unavailable(format!(
                 "cannot make {bytes} bytes writable, since {limit} counts them as memory; lift that limit"
             )),
             _ => system_error("catch a view's page faults", error),

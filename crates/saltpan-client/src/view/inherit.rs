@@ -258,7 +258,7 @@ impl Verdicts {
             match self.all()[nth].load(Ordering::Acquire) {
                 Self::UNKNOWN => std::thread::sleep(wait_limit.next_sleep()?.min(VERDICT_POLL)),
                 Self::SAME => return Ok(()),
-                _ => return Err(Error::Unavailable(remedy.into())),
+                _ => return Err(Error::unavailable(remedy)),
             }
         }
     }

@@ -22,7 +22,7 @@ use crate::per_process::{self, ProcessOwned};
 use crate::remote::RemoteRange;
 use crate::session::Session;
 use crate::view_spec::{InitialBytes, ViewSpec};
-use crate::{Error, Hints, Opened, Result, copy, fork, interposer, mapping};
+use crate::{Error, ErrorKind, Hints, Opened, Result, copy, fork, interposer, mapping};
 
 /// Views up to this size are private copies.
 const TINY_BYTES: u64 = 256 << 10;
@@ -104,7 +104,7 @@ impl View {
         if Self::is_small(grid) && !on_demand {
             match view.pin_for(PinUser::Thread, 0..grid.len) {
                 // With no room to pin it, it is served by faults like a large one.
-                Ok(_) | Err(Error::BadValue(_)) => {}
+                Ok(_) | Err(Error { kind: ErrorKind::BadValue, reason: None, .. }) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -169,7 +169,9 @@ impl View {
     fn pin_for(&self, user: PinUser, bytes: Range<u64>) -> Result<PinnedSpan> {
         if bytes.start > bytes.end || bytes.end > self.len() as u64 {
             let len = self.len();
-            return Err(Error::BadIndex(format!("bytes {bytes:?} are not within a view of {len}")));
+            return Err(Error::bad_index(format!(
+                "bytes {bytes:?} are not within a view of {len}"
+            )));
         }
         let mut span = PinnedSpan { view: self.clone(), bytes: bytes.clone(), pin: None };
         if let (Backing::Paged(paged), false) = (self.backing()?, bytes.is_empty()) {

@@ -35,9 +35,9 @@ fn lost_bytes_kill_only_a_program_that_touches_them() {
         for word in (0..50).filter(|&block| block != 20).map(|block| block * WORDS_PER_MIB) {
             assert_eq!(load(&view, word), original(word));
         }
-        assert!(matches!(view.pin(0..30 * MIB), Err(Error::RangeLost { .. })));
+        assert!(matches!(view.pin(0..30 * MIB), Err(Error { kind: ErrorKind::RangeLost(_), .. })));
         let copied = txn.read_into(0, 20 * MIB, &mut [0; 16]);
-        assert!(matches!(copied, Err(Error::RangeLost { .. })));
+        assert!(matches!(copied, Err(Error { kind: ErrorKind::RangeLost(_), .. })));
         eprintln!("here");
         load(&view, 20 * WORDS_PER_MIB);
     });
@@ -85,8 +85,8 @@ fn a_writer_whose_node_fails_reaches_its_end_call() {
             }
             (0..60 * WORDS_PER_MIB).step_by(512).for_each(|word| store(&view, word, 1));
             match txn.commit() {
-                Err(Error::Unavailable(_)) if restarts => {}
-                Err(Error::NoSpace(_)) if !restarts => {}
+                Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }) if restarts => {}
+                Err(Error { kind: ErrorKind::NoSpace, reason: None, .. }) if !restarts => {}
                 other => panic!("{other:?}"),
             }
             assert_eq!(load(&view, 59 * WORDS_PER_MIB), 1);
@@ -102,7 +102,7 @@ fn a_failed_end_call_returns_only_once_its_locks_are_free() {
         node.state().full = true;
         let txn = begin(&pool, Intent::Write, 0..4 * MIB);
         store(&txn.view(0).unwrap(), 0, 1);
-        assert!(matches!(txn.commit(), Err(Error::NoSpace(_))));
+        assert!(matches!(txn.commit(), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
         assert_eq!(node.state().given_up, 1);
     });
 }
@@ -149,7 +149,7 @@ fn writes_that_the_node_would_not_take_can_be_read_back() {
             words.iter().for_each(|&word| assert_eq!(load(&view, word), value));
             node.state().full = true;
         }
-        assert!(matches!(txn.commit(), Err(Error::NoSpace(_))));
+        assert!(matches!(txn.commit(), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
         for &word in &words {
             assert_eq!(load(&view, word), 3);
             let next = load(&view, word + 1);
@@ -169,7 +169,7 @@ fn scattered_writes_that_could_not_be_kept_are_not_read_back_as_old_bytes() {
         unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: 0, rlim_max: 0 }) };
         let words = || random_numbers(5).take(200).map(|number| number % (4000 * WORDS_PER_MIB));
         words().for_each(|word| store(&view, word, 2));
-        assert!(matches!(txn.commit(), Err(Error::NoSpace(_))));
+        assert!(matches!(txn.commit(), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
         eprintln!("here");
         words().for_each(|word| assert_eq!(load(&view, word), 2));
     });
@@ -223,7 +223,7 @@ fn a_node_lost_after_the_commit_was_sent_leaves_the_outcome_unknown() {
     node.state().dies_at_commit = true;
     let txn = begin(&pool, Intent::Write, 0..8);
     txn.write_from(0, 0, &[1; 8]).unwrap();
-    assert_eq!(txn.commit(), Err(Error::OutcomeUnknown(txn.id())));
+    assert_eq!(txn.commit(), Err(Error::outcome_unknown(txn.id())));
 }
 
 #[test]
@@ -239,8 +239,11 @@ fn a_frozen_node_holds_no_end_call_for_ten_seconds() {
         ended
     };
     let large = std::thread::spawn(move || end(50 * MIB));
-    assert!(matches!(end(8), Err(Error::OutcomeUnknown(_))));
-    assert!(matches!(large.join().unwrap(), Err(Error::Unavailable(_))));
+    assert!(matches!(end(8), Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. })));
+    assert!(matches!(
+        large.join().unwrap(),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -250,7 +253,10 @@ fn a_call_that_waits_can_be_interrupted() {
         node.state().frozen = true;
         set_interrupt_check(|| true);
         let ranges = [declare(Intent::Update, 0..8, Hints::default())];
-        assert!(matches!(pool.begin(&ranges, BeginOptions::default()), Err(Error::Unavailable(_))));
+        assert!(matches!(
+            pool.begin(&ranges, BeginOptions::default()),
+            Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+        ));
         node.state().frozen = false;
         // Calls are answered in order, so by this answer the node has seen all of the begin.
         eventually("the node answers", || pool.account().is_ok());
@@ -265,7 +271,10 @@ fn a_fault_rides_out_an_outage_although_a_pin_was_interrupted_in_an_earlier_one(
         node.state().cut_off = true;
         let view = begin(&pool, Intent::Read, 0..60 * MIB).view(0).unwrap();
         set_interrupt_check(|| true);
-        assert!(matches!(view.pin(40 * MIB..41 * MIB), Err(Error::Unavailable(_))));
+        assert!(matches!(
+            view.pin(40 * MIB..41 * MIB),
+            Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+        ));
         // Longer than a fault waits.
         std::thread::sleep(Duration::from_secs(31));
         std::thread::scope(|scope| {
@@ -338,7 +347,9 @@ fn hazard_8_a_forked_child_sees_no_zeros_keeps_no_locks_and_can_connect_anew() {
             assert_eq!(libc::WTERMSIG(status), libc::SIGBUS);
         }
         let anew = fork(|| {
-            assert!(matches!(txn.commit(), Err(Error::Unavailable(why)) if why.contains("fork")));
+            assert!(
+                matches!(txn.commit(), Err(Error { kind: ErrorKind::Unavailable, reason: None, message: why, .. }) if why.contains("fork"))
+            );
             assert!(pool.status().is_err() && view.pin(0..8).is_err());
             let own = begin(&node.connect(), Intent::Read, 0..50 * MIB).view(0).unwrap();
             assert_eq!(load(&own, 40 * WORDS_PER_MIB), original(40 * WORDS_PER_MIB));

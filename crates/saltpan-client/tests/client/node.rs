@@ -276,9 +276,9 @@ impl Connection {
                 let all = Intent::Update(Index(vec![Axis::range(0, bytes as i64)]));
                 return Ok(self.begin(txn, zeros, vec![open(&all)], state));
             }
-            Call::Inherit { .. } => return Err(Error::Unavailable("not scripted".into())),
+            Call::Inherit { .. } => return Err(Error::unavailable("not scripted")),
             Call::Pin { .. } | Call::Gather { .. } if state.cut_off => {
-                return Err(Error::Unavailable("cut off".into()));
+                return Err(Error::unavailable("cut off"));
             }
             Call::PinCached { .. } => return Ok(Reply::PinnedRun(Vec::new())),
             Call::Pin { ahead: true, .. } if state.declines => return Ok(Reply::Declined),
@@ -323,7 +323,7 @@ impl Connection {
                 txn.bytes.clear(txn.ranges[range.range as usize].span());
             }
             Call::Commit { txn, .. } if self.txns[&txn].failed => {
-                return Err(Error::NoSpace("the flash is full".into()));
+                return Err(Error::no_space("the flash is full"));
             }
             Call::Commit { txn, .. } => {
                 state.array = self.txns[&txn].bytes.clone();
@@ -350,7 +350,7 @@ impl Connection {
         let txn = self.txns.get_mut(&range.txn).unwrap();
         txn.failed |= state.full;
         if state.full {
-            return Err(Error::NoSpace("the flash is full".into()));
+            return Err(Error::no_space("the flash is full"));
         }
         for packed in packed {
             let run = txn.ranges[range.range as usize].span_of(packed);
@@ -399,7 +399,7 @@ fn place(slot: u32, array_offset: u64) -> u64 {
 
 fn fetch(txn: &Txn, run: Range<u64>, (arena, at): (&File, u64), state: &mut State) -> Result<()> {
     if run.start < state.lost.end && state.lost.start < run.end {
-        return Err(Error::RangeLost { array: "field".into(), bytes: state.lost.clone() });
+        return Err(Error::range_lost("field", state.lost.clone()));
     }
     state.fetched_bytes += run.end - run.start;
     arena.write_all_at(&txn.bytes.read(run), at).unwrap();

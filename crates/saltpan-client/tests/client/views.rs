@@ -267,10 +267,16 @@ fn copy_calls_agree_with_a_view_and_take_one_as_their_buffer() {
         let mut copied = vec![0; view.len()];
         txn.read_into(0, 0, &mut copied).unwrap();
         assert!(words(&copied).take(3).eq([77, original(100 * WORDS_PER_MIB + 2), original(0)]));
-        assert!(matches!(txn.read_into(0, 1, &mut copied), Err(Error::BadIndex(_))));
+        assert!(matches!(
+            txn.read_into(0, 1, &mut copied),
+            Err(Error { kind: ErrorKind::BadIndex, .. })
+        ));
         txn.commit().unwrap();
         assert!(node.committed(100 * MIB + 8..130 * MIB) == copied);
-        assert!(matches!(txn.write_from(0, 0, &[1]), Err(Error::BadValue(_))));
+        assert!(matches!(
+            txn.write_from(0, 0, &[1]),
+            Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+        ));
     });
 }
 
@@ -301,7 +307,10 @@ fn system_calls_work_on_small_views_and_pinned_spans_and_otherwise_need_kernel_f
         assert!(
             save(span.as_ptr(), span.len()).unwrap() == node.committed(90 * MIB + 1..120 * MIB)
         );
-        assert!(matches!(large.pin(0..500 * MIB), Err(Error::BadValue(_))));
+        assert!(matches!(
+            large.pin(0..500 * MIB),
+            Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+        ));
     });
 }
 

@@ -66,7 +66,7 @@ pub(crate) async fn await_directory(shared: &Shared, within: Duration) -> Result
     let (caller, query, freshness) = (Caller::Pool, Query::Membership, Freshness::Newest);
     let question = shared.request(Call::Ask { caller, query, freshness, hold_ms: 0 });
     let answer = call_leader(shared, question, Duration::ZERO, within.into()).await;
-    answer.map(drop).map_err(|silence| Error::Unavailable(silence.why))
+    answer.map(drop).map_err(|silence| Error::unavailable(silence.why))
 }
 
 /// Asks the leader whether this node is in the voter set, until it answers. An answer from behind

@@ -93,9 +93,8 @@ fn replace<T: Copy + PartialEq>(items: &mut [T], from: T, to: T) {
 }
 
 fn unrecorded() -> Error {
-    Error::Unavailable(
+    Error::unavailable(
         "the last change to this array is on three nodes alone, and may yet be undone; start the \
-         nodes that `saltpan status` shows as down"
-            .into(),
+         nodes that `saltpan status` shows as down",
     )
 }

@@ -8,7 +8,8 @@ use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::directory::{Answer, Applied, Command, Heartbeat, Query};
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{
-    ArrayId, ArraySpec, CatalogChange, Error, Incarnation, NodeId, Reason, TxnId, User, Version,
+    ArrayId, ArraySpec, CatalogChange, Error, ErrorKind, Incarnation, NodeId, Reason, TxnId, User,
+    Version,
 };
 use saltpan_runtime::Host;
 use tokio::time::sleep;
@@ -182,8 +183,8 @@ impl Agent {
         let Some(name) = name else { return };
         match self.control.ask(Query::Array { name: name.clone() }, freshness, WITHIN).await {
             Ok(_) => self.ledger.lock().reads_checked += 1,
-            Err(Error::Unavailable(_)) => {}
-            Err(error) if error.reason() == Some(Reason::InDoubt) => {
+            Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }) => {}
+            Err(error) if error.reason == Some(Reason::InDoubt) => {
                 assert!(self.control.last_rebuild().is_some())
             }
             Err(error) => panic!("node {}: {name} is missing at {freshness:?}: {error}", self.node),

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use saltpan_consensus::Freshness;
-use saltpan_proto::Error;
 use saltpan_proto::directory::Query;
+use saltpan_proto::{Error, ErrorKind};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -425,7 +425,7 @@ fn part_a_clone_from_its_original(has_joined: bool) {
         };
         let answer = pool.on(others[0], ask).await;
         assert!(
-            !matches!(answer, Err(Error::NotFound(_))),
+            !matches!(answer, Err(Error { kind: ErrorKind::NotFound, reason: None, .. })),
             "a confirmed array is missing at Newest"
         );
     });

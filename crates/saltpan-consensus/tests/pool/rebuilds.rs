@@ -3,7 +3,9 @@
 use saltpan_consensus::{Freshness, rebuild};
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::recovery::Accepted;
-use saltpan_proto::{ArrayId, CatalogChange, Doubt, Error, NodeId, Outcome, Reason, Result, TxnId};
+use saltpan_proto::{
+    ArrayId, CatalogChange, Doubt, Error, ErrorKind, NodeId, Outcome, Reason, Result, TxnId,
+};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -115,7 +117,9 @@ fn a_rebuild_waits_until_exactly_the_silent_members_are_named() {
         let command = format!("`saltpan rebuild-directory --accept {ids}`");
         for wrong in [&lost[1..], &[&lost[..], &[leader]].concat()] {
             let refusal = pool.accept(wrong).await;
-            assert!(matches!(&refusal, Err(Error::BadValue(why)) if why.contains(&command)));
+            assert!(
+                matches!(&refusal, Err(Error { kind: ErrorKind::BadValue, reason: None, message: why, .. }) if why.contains(&command))
+            );
         }
         let reasons = pool.why_stopped().await.expect("it went on without the operator");
         assert!(reasons.iter().all(|why| why.contains(&command)), "{reasons:#?}");
@@ -162,7 +166,11 @@ async fn ask_outcome(pool: &Pool, node: usize, txn: TxnId) -> Result<Applied> {
 async fn outcome(pool: &Pool, node: usize, txn: TxnId) -> Option<Outcome> {
     match ask_outcome(pool, node, txn).await {
         Ok(Applied::Outcome(outcome)) => Some(outcome),
-        Err(Error::NotFound(why)) if why.contains("rebuilt") => None,
+        Err(Error { kind: ErrorKind::NotFound, reason: None, message: why, .. })
+            if why.contains("rebuilt") =>
+        {
+            None
+        }
         other => panic!("no outcome: {other:?}"),
     }
 }
@@ -198,15 +206,15 @@ fn a_commit_that_was_refused_stays_refused_through_a_rebuild() {
         let (pool, txn, before) = rebuild_after_a_commit(world, true).await;
         let survivor = pool.running()[0];
         assert_eq!(before, Some(Outcome::Refused));
-        assert_eq!(ask_outcome(&pool, survivor, txn).await, Err(Error::OutcomeUnknown(txn)));
+        assert_eq!(ask_outcome(&pool, survivor, txn).await, Err(Error::outcome_unknown(txn)));
         let [doubt] = &pool.doubts().await[..] else { panic!("one change is in doubt") };
         assert_eq!(doubt.transactions, [txn]);
         let open = async || pool.ask(Query::Array { name: doubt.names[0].clone() }).await;
-        assert_eq!(open().await.unwrap_err().reason(), Some(Reason::InDoubt));
+        assert_eq!(open().await.unwrap_err().reason, Some(Reason::InDoubt));
 
         pool.settle_doubts(Outcome::Refused).await;
         assert_eq!(outcome(&pool, survivor, txn).await, before);
-        assert!(matches!(open().await, Err(Error::NotFound(_))));
+        assert!(matches!(open().await, Err(Error { kind: ErrorKind::NotFound, reason: None, .. })));
     });
 }
 

@@ -7,7 +7,7 @@ use saltpan_consensus::{Control, Freshness};
 use saltpan_proto::directory::{
     Answer, Applied, Command, LockOwner, LockRequest, NodeState, Query,
 };
-use saltpan_proto::{Declared, Error, Index, Intent, NodeId, PoolId};
+use saltpan_proto::{Declared, Error, ErrorKind, Index, Intent, NodeId, PoolId};
 use saltpan_runtime::fake::{Conditions, FakeNetwork, World};
 use tokio::time::{Instant, sleep};
 
@@ -77,7 +77,10 @@ fn a_leader_that_is_cut_off_never_answers_as_the_newest() {
         let ask = async |agent: Agent| {
             agent.control.ask(Query::Array { name }, Freshness::Newest, seconds(3)).await
         };
-        assert!(matches!(pool.on(old, ask).await, Err(Error::Unavailable(_))));
+        assert!(matches!(
+            pool.on(old, ask).await,
+            Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+        ));
         pool.network.heal();
         pool.await_health(seconds(10)).await;
     });
@@ -102,7 +105,10 @@ fn a_deposed_leader_gives_no_old_answer_to_a_node_that_still_reaches_it() {
         behind.iter().for_each(|&node| pool.nodes[node].host.resume());
         assert!(pool.agent(old).unwrap().control.role().leader);
         let answer = pool.on(asker, async |agent| find_array(&agent, name).await).await;
-        assert!(matches!(answer, Ok(_) | Err(Error::Unavailable(_))), "{answer:?}");
+        assert!(
+            matches!(answer, Ok(_) | Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })),
+            "{answer:?}"
+        );
     });
 }
 
@@ -439,7 +445,7 @@ fn a_disk_is_founded_once_and_serves_no_other_pool() {
         let (host, mut config) = (world.boot(), pool.config(0));
         let (disk, files) = (pool.nodes[0].disk.mount(&host), pool.nodes[0].disk.files());
         let again = saltpan_consensus::found(disk.clone(), &config).await;
-        assert!(matches!(again, Err(Error::AlreadyExists(_))));
+        assert!(matches!(again, Err(Error { kind: ErrorKind::AlreadyExists, .. })));
         config.pool = PoolId(8);
         let network = FakeNetwork::new(&world).attach(&host, "stranger");
         let error = Control::start(host.host(), network, disk, config).await.err().unwrap();

@@ -7,8 +7,8 @@ use saltpan_proto::directory::{
     Answer, BeginQuery, Command, LockOwner, LockRequest, Query, SeriesVerdict,
 };
 use saltpan_proto::{
-    ArrayId, ArrayListing, CatalogChange, Declared, Error, Index, Intent, SeriesId, SeriesKey,
-    Version,
+    ArrayId, ArrayListing, CatalogChange, Declared, Error, ErrorKind, Index, Intent, SeriesId,
+    SeriesKey, Version,
 };
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
@@ -148,7 +148,10 @@ async fn begin(pool: &Pool, node: usize, names: [&str; 2], freshness: Freshness)
     let ask = async move |agent: Agent| agent.control.ask(query, freshness, seconds(3)).await;
     let Ok(Answer::Begin(answers)) = pool.on(node, ask).await else { panic!("no answer") };
     assert!(
-        answers.iter().all(|it| matches!(it, Ok(_) | Err(Error::Unavailable(_)))),
+        answers.iter().all(|it| matches!(
+            it,
+            Ok(_) | Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+        )),
         "{answers:?}"
     );
     answers.iter().map(Result::is_ok).collect()
@@ -228,6 +231,9 @@ fn a_writer_is_not_told_of_a_deletion_that_three_nodes_alone_have_recorded() {
         };
         submit(Command::Lock(lock.clone())).await.unwrap_err();
         pool.nodes[frozen[0]].host.resume();
-        assert!(matches!(submit(Command::Lock(lock)).await, Ok(Err(Error::NotFound(_)))));
+        assert!(matches!(
+            submit(Command::Lock(lock)).await,
+            Ok(Err(Error { kind: ErrorKind::NotFound, reason: None, .. }))
+        ));
     });
 }

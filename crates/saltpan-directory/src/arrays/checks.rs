@@ -107,7 +107,7 @@ impl Arrays {
         } else {
             return Ok(());
         };
-        Err(Error::PermissionDenied(format!(
+        Err(Error::permission_denied(format!(
             "user {} may not read array {:?} at version {version}: {why}; read the newest version",
             user.uid,
             self.name(array.id)
@@ -119,7 +119,7 @@ impl Arrays {
         let mut grown = array.spec.clone();
         let Some(length) = grown.shape.first_mut() else {
             let name = self.name(array.id);
-            return Err(Error::BadValue(format!("array {name:?} has no axis to append along")));
+            return Err(Error::bad_value(format!("array {name:?} has no axis to append along")));
         };
         *length = length.saturating_add(rows);
         grown.check().or_else(|_| {
@@ -129,7 +129,7 @@ impl Arrays {
     }
 
     fn denied(&self, array: &Array, user: &User, verb: &str) -> Error {
-        Error::PermissionDenied(format!(
+        Error::permission_denied(format!(
             "user {} may not {verb} {} {:?}; ask its owner, user {}, to change its mode",
             user.uid,
             array.kind(),
@@ -139,6 +139,6 @@ impl Arrays {
     }
 
     fn no_array(&self, group: &Array) -> Error {
-        Error::BadValue(format!("{:?} is a group, and has no bytes", self.name(group.id)))
+        Error::bad_value(format!("{:?} is a group, and has no bytes", self.name(group.id)))
     }
 }

@@ -118,7 +118,7 @@ impl Arrays {
             Some(array) => (array.kind(), format!("{:?}", self.name(id))),
             None => ("array", id.to_string()),
         };
-        Error::NotFound(format!("{kind} {name} has been deleted; create it or open it again"))
+        Error::not_found(format!("{kind} {name} has been deleted; create it or open it again"))
     }
 
     /// Fails for an array or a group that is in doubt. A snapshot's version may be read all the same,

@@ -46,7 +46,7 @@ impl Directory {
                 self.purge(user, &name, unchanged_since)?;
             }
             CatalogChange::SetQuota { .. } if !user.operator => {
-                return Err(Error::PermissionDenied("only an operator may set a quota".into()));
+                return Err(Error::permission_denied("only an operator may set a quota"));
             }
             CatalogChange::SetQuota { uid, bytes } => {
                 if self.follows(Rules::Format9) {

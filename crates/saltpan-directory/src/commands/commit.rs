@@ -291,7 +291,7 @@ pub(crate) fn check_disjoint<'a>(
 }
 
 fn not_locked(name: &str, bytes: &Range<u64>) -> Error {
-    Error::Refused(format!(
+    Error::refused(format!(
         "it does not hold the lock on bytes {bytes:?} of array {name:?}; run it again"
     ))
 }

@@ -39,7 +39,7 @@ impl Directory {
         match self.decide(txn, attempt)? {
             // A repeat so late that its version and the places of its appends have been forgotten.
             Applied::Committed(_) if self.outcomes.answer(txn).is_none() => {
-                Err(Error::OutcomeUnknown(txn))
+                Err(Error::outcome_unknown(txn))
             }
             applied => Ok(applied),
         }
@@ -77,7 +77,7 @@ impl Directory {
             } else if !self.shortages.is_empty() {
                 return Ok(self.answer_to_wait());
             } else if self.outcomes.state(txn) == TxnState::Undecided {
-                self.refuse(txn, Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
+                self.refuse(txn, Error::no_space(Limit::DirectoryMemory.reached_by(owner)));
             }
         }
         let attempt = |it: &mut Self| {
@@ -155,13 +155,13 @@ impl Directory {
                 .answer(txn)
                 .unwrap_or(Ok(Committed { version: self.version, appended_at: Vec::new() })),
             TxnState::Refused => self.outcomes.answer(txn).unwrap_or_else(|| {
-                Err(Error::Refused(format!(
+                Err(Error::refused(format!(
                     "node {} lost its lease, or transaction {txn} was given up; run it again",
                     txn.node
                 )))
             }),
             // For one that is in doubt or was undone, its node must ask for the outcome.
-            TxnState::Unknown => self.forgotten_outcome(txn).and(Err(Error::OutcomeUnknown(txn))),
+            TxnState::Unknown => self.forgotten_outcome(txn).and(Err(Error::outcome_unknown(txn))),
         };
         answer.map(Applied::Committed)
     }
@@ -199,7 +199,7 @@ impl Directory {
             TxnState::Undecided => {
                 let why = "it was aborted, its outcome was asked for first, or `saltpan unlock` \
                            broke its locks; run it again";
-                self.refuse(txn, Error::Refused(why.into()));
+                self.refuse(txn, Error::refused(why));
                 Ok(Applied::Outcome(Outcome::Refused))
             }
             TxnState::Committed => Ok(Applied::Outcome(Outcome::Committed)),
@@ -214,7 +214,7 @@ impl Directory {
 }
 
 fn unknown(txn: TxnId) -> Error {
-    Error::NotFound(format!(
+    Error::not_found(format!(
         "transaction {txn} is not known: it is from another pool, over two days old, or was given \
          up when the directory was rebuilt"
     ))

@@ -52,7 +52,7 @@ impl Directory {
         let held: u128 = members.keys().map(|&any| u128::from(self.series.held_bytes(any))).sum();
         let offered: u128 = others.map(|(_, member)| u128::from(member.capacity_bytes)).sum();
         if held * 100 > offered * MAX_DRAIN_FILL_PERCENT {
-            return Err(Error::NoSpace(format!(
+            return Err(Error::no_space(format!(
                 "draining node {node} would leave {} MiB of flash for {} MiB of data; add a node or delete arrays first",
                 offered >> 20,
                 held >> 20
@@ -64,7 +64,7 @@ impl Directory {
     fn check_directory_fits_without(&self, node: NodeId) -> Result<()> {
         let room_bytes = self.nodes.least_room_bytes(Some(node));
         if room_bytes < self.nodes.room_bytes.min(self.footprint_bytes()) {
-            return Err(Error::NoSpace(format!(
+            return Err(Error::no_space(format!(
                 "draining node {node} would move its vote to a node with {} MiB for a directory of {} MiB; add a directory-only node first",
                 room_bytes >> 20,
                 self.footprint_bytes() >> 20
@@ -82,7 +82,7 @@ impl Directory {
                 "to put it back in service"
             };
             let advice = format!("node {node} is not running; start it {then}");
-            return Err(Error::Unavailable(advice));
+            return Err(Error::unavailable(advice));
         }
         if record.drain.is_some() {
             self.change_member(node, |_, record| record.drain = None);
@@ -124,10 +124,10 @@ impl Directory {
     pub(super) fn managed(&self, node: NodeId, user: &User) -> Result<(NodeState, &NodeRecord)> {
         if !user.operator {
             let advice = "only an operator may drain a node or put it back in service";
-            return Err(Error::PermissionDenied(advice.into()));
+            return Err(Error::permission_denied(advice));
         }
         self.nodes.state(node).zip(self.nodes.records.get(&node)).ok_or_else(|| {
-            Error::NotFound(format!("there is no node {node}; `saltpan status` lists the nodes"))
+            Error::not_found(format!("there is no node {node}; `saltpan status` lists the nodes"))
         })
     }
 }

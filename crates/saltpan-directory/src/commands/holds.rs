@@ -15,7 +15,7 @@ impl Directory {
     pub(crate) fn hold(&mut self, nodes: &[NodeId], for_s: u32, user: &User) -> Result<()> {
         if for_s > LONGEST_HOLD_S {
             let advice = "a hold lasts at most 7 days; drain a node that will be away for longer";
-            return Err(Error::BadValue(advice.into()));
+            return Err(Error::bad_value(advice));
         }
         nodes.iter().try_for_each(|&node| self.managed(node, user).map(drop))?;
         self.nodes.held_for_s.extend(nodes.iter().map(|&node| (node, for_s)));

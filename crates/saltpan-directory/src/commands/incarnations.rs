@@ -25,17 +25,17 @@ impl Directory {
             if known.is_some_and(|known| known.instance == member.instance) {
                 return Ok(Applied::Joined(last));
             }
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "node {node}'s last incarnation is {last}, not {after}; read the membership and join again"
             )));
         }
         if member.address.len().max(member.domain.len()) > MAX_LABEL_BYTES {
             let problem = format!("an address or domain has at most {MAX_LABEL_BYTES} bytes");
-            return Err(Error::BadValue(problem));
+            return Err(Error::bad_value(problem));
         }
         let known = self.nodes.membership.members.get(&node);
         if known.is_some_and(|known| known.address != member.address) {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "node {node} has another address on record; run `saltpan move-node {node} {}`",
                 member.address
             )));
@@ -66,7 +66,7 @@ impl Directory {
     ) -> Result<Applied> {
         let known = self.nodes.membership.members.get(&node).filter(|it| it.instance == instance);
         let Some((known, record)) = known.zip(self.nodes.records.get(&node)) else {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "another process has joined as node {node}; read the membership and join again"
             )));
         };
@@ -87,7 +87,7 @@ impl Directory {
 
     pub(crate) fn ready(&mut self, node: NodeId, incarnation: Incarnation) -> Result<()> {
         if !self.nodes.is_alive(node, incarnation) {
-            return Err(Error::Unavailable(format!("node {node}'s lease has ended; join again")));
+            return Err(Error::unavailable(format!("node {node}'s lease has ended; join again")));
         }
         if self.nodes.state(node) == Some(NodeState::Joining) {
             self.put_in_service(node);
@@ -139,7 +139,7 @@ impl Directory {
     pub(crate) fn abandon_batch(&mut self, txn: TxnId) {
         if self.outcomes.outliving().contains(&txn) && !self.batches.is_publishing(txn) {
             let why = format!("node {} stopped, and was not back in time; run it again", txn.node);
-            self.refuse(txn, Error::Refused(why));
+            self.refuse(txn, Error::refused(why));
         }
     }
 

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::share::Limit;
-use saltpan_proto::{ArrayId, Error, Incarnation, NodeId, Result, Tile, User, Version};
+use saltpan_proto::{ArrayId, Error, ErrorKind, Incarnation, NodeId, Result, Tile, User, Version};
 
 use crate::Directory;
 use crate::arrays::LiveMap;
@@ -107,14 +107,13 @@ impl Directory {
         let unmet = self.unmet.as_ref().map(|it| it.needs().clone());
         let Some(needs) = unmet.filter(|it| !it.is_empty()) else { return Ok(()) };
         self.shortages = vec![Shortage { uid: user.uid, needs, stager: None }];
-        Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))
+        Err(Error::no_space(Limit::DirectoryMemory.reached_by(user.uid)))
     }
 
     /// Has an attempt that found no room wait, if it has noted shortages.
     /// The leader hears of them.
     pub(crate) fn awaiting_release(&mut self, attempt: Result<Attempt>) -> Result<Attempt> {
-        let kind = attempt.as_ref().map_err(|error| error.clone().without_reason());
-        if !matches!(kind, Ok(Attempt::Crowded) | Err(Error::NoSpace(_))) {
+        if !matches!(attempt, Ok(Attempt::Crowded) | Err(Error { kind: ErrorKind::NoSpace, .. })) {
             self.shortages.clear();
         }
         match attempt {
@@ -128,7 +127,7 @@ impl Directory {
         if self.nodes.is_alive(node, incarnation) {
             return Ok(());
         }
-        Err(Error::Unavailable(format!("node {node} has lost its lease, and is joining again")))
+        Err(Error::unavailable(format!("node {node} has lost its lease, and is joining again")))
     }
 
     pub(crate) fn set_lapse(&mut self, node: NodeId, lapse: Option<Lapse>) {

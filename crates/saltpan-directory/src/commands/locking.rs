@@ -1,7 +1,9 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
 use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, Rules};
-use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result, TxnId, Version, check_ranges};
+use saltpan_proto::{
+    Axis, Declared, Error, ErrorKind, Index, Intent, Result, TxnId, Version, check_ranges,
+};
 
 use crate::Directory;
 use crate::arrays::{Array, LiveMap};
@@ -99,7 +101,7 @@ impl Directory {
         if self.outcomes.state(asked.txn) == TxnState::Undecided {
             let mut arrays = asked.ranges.iter().filter_map(|range| self.arrays.get(range.array));
             if arrays.any(|array| array.spec.rows() != rows) {
-                self.refuse(asked.txn, Error::Refused("its array has grown; run it again".into()));
+                self.refuse(asked.txn, Error::refused("its array has grown; run it again"));
             } else if let later @ (Applied::Queued | Applied::OverBudget) =
                 self.enqueue(asked, true, budget)?
             {
@@ -164,7 +166,7 @@ impl Directory {
     pub(super) fn check_may_lock(&self, asked: &LockRequest) -> Result<()> {
         let node = asked.txn.node;
         if self.membership().turns_writer_away(node, || asked.despite_drain) {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "node {node} is being drained and takes no new writes; use another node"
             )));
         }
@@ -189,7 +191,7 @@ impl Directory {
         let most = (self.nodes.room_bytes / 3)
             .clamp(LOCK_BYTES_PER_USER.0, LOCK_BYTES_PER_USER.1.max(for_nodes));
         if own + bytes > most || (own + bytes > RESERVED_LOCK_BYTES && all + bytes > most * 3 / 2) {
-            return Err(Error::NoSpace(format!(
+            return Err(Error::no_space(format!(
                 "user {uid} holds or waits for too many locks; end some transactions, or declare fewer and larger ranges"
             )));
         }
@@ -199,7 +201,7 @@ impl Directory {
     fn check_deadlock(&self, request: &Request, budget: &StepBudget) -> Result<()> {
         match request.claims.first() {
             Some(claim) if self.locks.would_deadlock(request, self.rules, budget)? => {
-                Err(Error::Deadlock(format!(
+                Err(Error::deadlock(format!(
                     "this thread would wait for ever for array {:?}, because of a transaction or batch that it has open; declare all the ranges in one transaction",
                     self.arrays.name(claim.array)
                 )))
@@ -233,7 +235,7 @@ impl Directory {
             }
         }
         if let Some(claim) = first_overlap(&claims, budget) {
-            return Err(Error::BadValue(format!(
+            return Err(Error::bad_value(format!(
                 "two write ranges of array {:?} overlap in one transaction; declare one range that covers both",
                 self.arrays.name(claim.array)
             )));
@@ -345,8 +347,12 @@ impl Directory {
 
     fn why_no_locks(&self, txn: TxnId) -> Error {
         match self.outcomes.answer(txn) {
-            Some(Err(error)) if !matches!(error, Error::Refused(_)) => error,
-            _ => Error::Unavailable(format!(
+            Some(Err(error))
+                if !matches!(error, Error { kind: ErrorKind::Refused, reason: None, .. }) =>
+            {
+                error
+            }
+            _ => Error::unavailable(format!(
                 "transaction {txn} has ended, or its node has lost its lease; begin again"
             )),
         }

@@ -31,11 +31,11 @@ impl Directory {
             self.arrays.check_may_write(array, user)?;
             if array.spec.shape.first().is_none_or(|&length| length < rows) {
                 let problem = format!("array {name:?} has shape {:?}", array.spec.shape);
-                return Err(Error::BadValue(format!(
+                return Err(Error::bad_value(format!(
                     "{problem}, so it cannot be cut to {rows} rows"
                 )));
             } else if !seen.insert(array.id) {
-                return Err(Error::BadValue(format!("array {name:?} is named twice")));
+                return Err(Error::bad_value(format!("array {name:?} is named twice")));
             } else if rows < array.spec.rows() {
                 self.check_unlocked(array, rows)?;
                 let bytes = rows * array.spec.row_bytes()..array.spec.bytes();
@@ -82,14 +82,14 @@ impl Directory {
         self.arrays.check_may_read(source, user)?;
         self.arrays.check_may_read_past(source, user, version, epoch)?;
         if !source.access.may_manage(user) {
-            return Err(Error::PermissionDenied(
-                "only its owner may share an array's bytes; copy them".into(),
+            return Err(Error::permission_denied(
+                "only its owner may share an array's bytes; copy them",
             ));
         }
         if !source.is_laid_out_like(target) || bytes.end > target.spec.bytes() {
             let problem =
                 format!("array {name:?} is not laid out like {:?}", self.arrays.name(source.id));
-            return Err(Error::BadValue(problem));
+            return Err(Error::bad_value(problem));
         }
         self.check_unlocked(target, 0)?;
 
@@ -107,7 +107,7 @@ impl Directory {
         budget.check()?;
         let has_overlay = on_top.sources().next().is_some();
         if has_overlay && self.batches.stages_for(target.id) {
-            return Err(Error::Unavailable(format!("a batch writes array {name:?}; try again")));
+            return Err(Error::unavailable(format!("a batch writes array {name:?}; try again")));
         }
         let pieces = write.pieces.iter().chain(&on_top.pieces);
         let tiles = write.tiles.iter().chain(&on_top.tiles);
@@ -138,7 +138,7 @@ impl Directory {
             .filter_map(Source::series)
             .all(|id| self.series.make_shareable(id, exists))
         {
-            return Err(Error::BadValue("too many arrays share these bytes; copy them".into()));
+            return Err(Error::bad_value("too many arrays share these bytes; copy them"));
         }
         self.write_all(user, &[write], budget)?;
         self.overdrawn.extend(overdraft);
@@ -153,7 +153,7 @@ impl Directory {
 
     fn check_unlocked(&self, array: &Array, from_row: u64) -> Result<()> {
         if self.is_locked_from(array, from_row) {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::unavailable(format!(
                 "array {:?} is being written there; see `saltpan locks`, and try again",
                 self.arrays.name(array.id)
             )));
@@ -164,7 +164,7 @@ impl Directory {
     fn write_all(&mut self, user: &User, writes: &[ArrayWrite], budget: &StepBudget) -> Result<()> {
         let cuts = self.prepare_cuts(writes.iter(), user, budget)?;
         let cuts =
-            cuts.ok_or_else(|| Error::NoSpace(Limit::DirectoryMemory.reached_by(user.uid)))?;
+            cuts.ok_or_else(|| Error::no_space(Limit::DirectoryMemory.reached_by(user.uid)))?;
         self.check_deferred(user)?;
         self.unmap(&cuts);
         writes.iter().for_each(|write| _ = self.write(write, &Mosaics::new()));

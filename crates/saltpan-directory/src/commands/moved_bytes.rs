@@ -89,7 +89,7 @@ impl Directory {
         moved: MovedBytes,
         budget: &StepBudget,
     ) -> Result<(&Array, &Array)> {
-        let existing = |id| self.arrays.existing(id).map_err(|it| Error::Refused(it.to_string()));
+        let existing = |id| self.arrays.existing(id).map_err(|it| Error::refused(it.to_string()));
         let (source, target, user) =
             (existing(moved.source)?, existing(moved.target)?, &batch.user);
         // All the arrays change in one entry, and only this bounds their number.
@@ -98,15 +98,15 @@ impl Directory {
         self.arrays.check_may_write(target, user)?;
         let name = self.arrays.name(source.id);
         if source.access.owner != user.uid || !self.arrays.tree.is_hidden(source.id) {
-            return Err(Error::PermissionDenied(format!(
+            return Err(Error::permission_denied(format!(
                 "array {name:?} is not a hidden one of user {}, so its bytes cannot be moved; copy them",
                 user.uid
             )));
         } else if !source.is_laid_out_like(target) || source.spec.bytes() == 0 {
             let problem = format!("array {name:?} is empty, or not laid out like its target");
-            return Err(Error::BadValue(problem));
+            return Err(Error::bad_value(problem));
         } else if source.spec.bytes() > target.spec.bytes() {
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "{:?} is shorter than the bytes that are meant for it, so nothing was changed",
                 self.arrays.name(target.id)
             )));
@@ -119,7 +119,7 @@ impl Directory {
         let is_locked = claim.is_some_and(|claim| self.locks.is_held_by_batch(&claim, id, budget));
         budget.check()?;
         if !is_locked {
-            return Err(Error::Refused(format!(
+            return Err(Error::refused(format!(
                 "it does not hold one lock on all that it would replace of array {:?}; run it again",
                 self.arrays.name(target.id)
             )));
@@ -151,7 +151,7 @@ fn check_distinct(batch: &Batch, moves: &[MovedBytes]) -> Result<()> {
     let clashes = |it: &Staging| all.contains(&it.target);
     if all.len() < 2 * moves.len() || batch.staging.iter().any(clashes) {
         let advice = "a commit that moves an array's bytes may not change it in another way too";
-        return Err(Error::BadValue(advice.into()));
+        return Err(Error::bad_value(advice));
     }
     Ok(())
 }
@@ -161,7 +161,7 @@ pub(crate) fn check_moves_no_bytes(revision: &Revision) -> Result<()> {
     if revision.moved_bytes.is_empty() {
         return Ok(());
     }
-    Err(Error::BadValue("only the commit of a batch can move an array's bytes".into()))
+    Err(Error::bad_value("only the commit of a batch can move an array's bytes"))
 }
 
 /// All of an array's bytes, as one run.

@@ -44,7 +44,10 @@ impl Directory {
         for group in groups {
             let GroupInfo { id, access, position, unsettled, modified_s, .. } = *group;
             if self.arrays.get(id).is_some() {
-                return Err(Error::BadValue(format!("the id of group {:?} is in use", group.name)));
+                return Err(Error::bad_value(format!(
+                    "the id of group {:?} is in use",
+                    group.name
+                )));
             }
             let texts = [&*group.attrs, &*group.layout];
             self.arrays.insert(Array::of_group(id, &group.name, texts, access, self.version));
@@ -76,7 +79,7 @@ impl Directory {
         let tree = &mut self.arrays.tree;
         let (parent, leaf) = tree.nearest(&name);
         if leaf.is_empty() || leaf.contains('/') || tree.group(parent).is_none() {
-            return Err(Error::BadValue(format!("{name:?} is taken, or has no group above it")));
+            return Err(Error::bad_value(format!("{name:?} is taken, or has no group above it")));
         }
         tree.insert(id, &name, is_group);
         tree.attach(id, (parent, leaf), Some(position), self.version);

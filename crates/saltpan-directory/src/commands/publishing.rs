@@ -61,7 +61,7 @@ impl Directory {
         match applied? {
             Applied::Committed(_) if self.outcomes.answer(txn).is_none() => {
                 let answer = self.outcomes.batches.answer(txn);
-                answer.map(Applied::Committed).ok_or(Error::OutcomeUnknown(txn))
+                answer.map(Applied::Committed).ok_or(Error::outcome_unknown(txn))
             }
             applied => Ok(applied),
         }
@@ -111,7 +111,7 @@ impl Directory {
             return Ok(Attempt::Crowded);
         };
         let Some(batch) = self.batches.get(txn).filter(|batch| batch.phase == Phase::Open) else {
-            return Err(Error::Refused(format!("transaction {txn} is not an open batch")));
+            return Err(Error::refused(format!("transaction {txn} is not an open batch")));
         };
         // The batch that is being published may append, and get its version before this one.
         let mut measured = batch.lengths.keys().filter_map(|&id| self.arrays.get(id));
@@ -132,7 +132,7 @@ impl Directory {
             }
             // An end call cannot wait for holders that are still expected.
             if self.has_lost_bytes(staged, budget).or_else(|_| budget.check().map(|()| true))? {
-                return Err(Error::Refused(writes_were_lost(&self.arrays.name(target.id))));
+                return Err(Error::refused(writes_were_lost(&self.arrays.name(target.id))));
             }
             let (data_bytes, memory_bytes) = growth.entry(target.access.owner).or_insert((0, 0));
             *data_bytes += staging.growth_bytes;

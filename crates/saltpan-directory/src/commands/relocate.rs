@@ -36,7 +36,7 @@ impl Directory {
             }
         }
         let Some(&(record, ..)) = moves.first() else {
-            return Err(Error::Refused("its extents have moved or gone since".into()));
+            return Err(Error::refused("its extents have moved or gone since"));
         };
         let new: Vec<_> = moves.iter().map(|(.., new)| new.clone()).collect();
         check_shape(&Series::of(&new))?;
@@ -71,7 +71,7 @@ impl Directory {
     pub(crate) fn remap(&mut self, remap: Remap, budget: &StepBudget) -> Result<Attempt> {
         let Remap { txn, array: id, read_at, pieces, tiles, series, incarnations } = remap;
         budget.spend(steps_to_list(&series))?;
-        let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
+        let array = self.arrays.existing(id).map_err(|gone| Error::refused(gone.to_string()))?;
         if array.target.is_some() {
             return Err(malformed("it compacts a staging array"));
         } else if array.is_being_published() {

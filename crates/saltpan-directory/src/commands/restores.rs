@@ -9,7 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::{
-    ArrayId, CatalogChange, Edit, Error, Reason, Result, Revision, STAGING_PREFIX, User, Version,
+    ArrayId, CatalogChange, Edit, Error, ErrorKind, Reason, Result, Revision, STAGING_PREFIX, User,
+    Version,
 };
 
 use crate::Directory;
@@ -51,9 +52,11 @@ impl Directory {
         let shares = self.shares();
         let checked = shares.check_share_of_flash(user, owner);
         match checked.and_then(|()| shares.check_catalog_room(user, owner, 0, memory_bytes)) {
-            Err(Error::NoSpace(why)) => Err(Error::NoSpace(format!(
-                "{why}. Unless this restore replaces enough, it is also over their quota"
-            ))),
+            Err(Error { kind: ErrorKind::NoSpace, reason: None, message: why, .. }) => {
+                Err(Error::no_space(format!(
+                    "{why}. Unless this restore replaces enough, it is also over their quota"
+                )))
+            }
             checked => checked,
         }
     }

@@ -79,7 +79,7 @@ impl Directory {
             let plan = Draft::plan(self, user, revision, fresh_id, budget)?;
             let is_deleted = |&id| plan.tree.is_deleted(id) && !self.arrays.tree.is_deleted(id);
             if written.iter().any(is_deleted) {
-                return Err(Error::BadValue("an array is named twice; name each once".into()));
+                return Err(Error::bad_value("an array is named twice; name each once"));
             }
             let renames = revision.edits.iter().any(|it| matches!(it, Edit::Rename { .. }));
             if renames && self.follows(Rules::Format9) {

@@ -24,7 +24,7 @@ impl Directory {
         check_name(name)?;
         self.arrays.doubts.check_may_delete_snapshot(name)?;
         let Some(snapshot) = self.catalog.snapshots.get(name).map(|it| Snapshot::clone(it)) else {
-            return Err(Error::NotFound(format!("there is no snapshot {name:?}")));
+            return Err(Error::not_found(format!("there is no snapshot {name:?}")));
         };
         if !user.operator && user.uid != snapshot.owner {
             return Err(not_owned("snapshot", name, snapshot.owner));

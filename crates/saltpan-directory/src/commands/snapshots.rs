@@ -46,7 +46,7 @@ impl Directory {
         self.arrays.doubts.check_snapshot(Some(&name))?;
         self.arrays.doubts.check_tree(&prefix)?;
         if self.catalog.snapshots.contains_key(&name) {
-            return Err(Error::AlreadyExists(format!(
+            return Err(Error::already_exists(format!(
                 "snapshot {name:?} already exists; delete it or choose another name"
             )));
         }
@@ -69,7 +69,7 @@ impl Directory {
         let has_groups = !(unfinished.snapshot.groups.is_empty() && part.groups.is_empty());
         let is_of_use = unfinished.has_met_readable || (has_groups && !unfinished.has_met_arrays);
         if part.stops_at.is_none() && !is_of_use {
-            return Err(Error::NotFound(format!(
+            return Err(Error::not_found(format!(
                 "there is no readable array under {:.80}; `saltpan ls` lists the arrays",
                 capture.prefix
             )));
@@ -94,7 +94,7 @@ impl Directory {
         }
         let Some(bytes) = self.arrays.uncharged_bytes(uid) else {
             let why = "what this user's snapshots keep has yet to be counted; try again";
-            return Ok(Some(Attempt::AwaitsCollection(Error::Unavailable(why.into()))));
+            return Ok(Some(Attempt::AwaitsCollection(Error::unavailable(why))));
         };
         let is_unsettled = bytes > 0 || self.arrays.has_let_go(uid);
         let refusal = self.shares().check_quota(uid, 0, bytes).err();

@@ -4,7 +4,9 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Commit, LockOwner, NodeState, Stage};
-use saltpan_proto::{Access, ArrayId, Error, Reason, Result, Source, TxnId, User, Version};
+use saltpan_proto::{
+    Access, ArrayId, Error, ErrorKind, Reason, Result, Source, TxnId, User, Version,
+};
 
 use crate::Directory;
 use crate::arrays::{Array, Mosaics};
@@ -43,7 +45,7 @@ impl Directory {
         owner: LockOwner,
     ) -> Result<Applied> {
         if self.outcomes.state(txn) != TxnState::Undecided {
-            return Err(Error::Unavailable(format!("batch {txn} was given up; begin again")));
+            return Err(Error::unavailable(format!("batch {txn} was given up; begin again")));
         } else if self.outcomes.outliving().contains(&txn) {
             return self.batches.open_for(txn, &user).map(|(_, version)| Applied::Granted(version));
         } else if let Some(version) = self.batches.get(txn).and_then(|batch| batch.version) {
@@ -59,7 +61,7 @@ impl Directory {
         // A draining node decides for itself, and its drain waits for the batch.
         if self.nodes.state(txn.node) == Some(NodeState::Drained) {
             let node = txn.node;
-            return Err(Error::Unavailable(format!("node {node} is being drained; use another")));
+            return Err(Error::unavailable(format!("node {node} is being drained; use another")));
         } else if self.arrays.holds.count_of(user.uid) >= MAX_BATCHES_PER_USER {
             return Err(Reason::TooManyBatches.error(format!(
                 "user {} has {MAX_BATCHES_PER_USER} batches open; end some of them",
@@ -76,9 +78,9 @@ impl Directory {
             match directory.deferring(|it| it.stage_record(stage, budget)) {
                 Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
                 Err(
-                    Error::NotFound(why)
-                    | Error::Because { reason: Reason::NoBatch, message: why, .. },
-                ) => Err(Error::Refused(why)),
+                    Error { kind: ErrorKind::NotFound, reason: None, message: why, .. }
+                    | Error { reason: Some(Reason::NoBatch), message: why, .. },
+                ) => Err(Error::refused(why)),
                 attempt => directory.awaiting_release(attempt),
             }
         })
@@ -236,7 +238,7 @@ impl Directory {
                 (self.arrays.existing(staged.target)?, self.arrays.get(staged.staging));
             match staging {
                 Some(staging) if staging.target == Some(target.id) && !staging.is_deleted() => {}
-                Some(_) => return Err(Error::Refused("an array's id is in use; try again".into())),
+                Some(_) => return Err(Error::refused("an array's id is in use; try again")),
                 None => {
                     missing.insert(staged.staging, weight_of_array(target.spec.text_bytes()));
                 }
@@ -253,7 +255,7 @@ impl Directory {
         }
         if batch.map_or(0, |batch| batch.staging.len()) + missing.len() > MAX_STAGING_ARRAYS {
             let advice = format!("a batch may write at most {MAX_STAGING_ARRAYS} arrays");
-            return Err(Error::BadValue(advice));
+            return Err(Error::bad_value(advice));
         }
         if added_bytes > replaced_bytes.into() {
             let allowed_for = batch.map_or(0, |batch| batch.replaced_bytes) + replaced_bytes;

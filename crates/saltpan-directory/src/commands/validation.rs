@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use itertools::Itertools;
 use saltpan_proto::directory::{Rules, SeenLength};
-use saltpan_proto::{ArrayId, Error, Reason, Result, Selection, TxnId, User};
+use saltpan_proto::{ArrayId, Error, ErrorKind, Reason, Result, Selection, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::{Array, MapAt};
@@ -23,7 +23,7 @@ impl Directory {
 
     /// An array on which a commit depends.
     pub(crate) fn not_gone(&self, id: ArrayId) -> Result<&Array> {
-        self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))
+        self.arrays.existing(id).map_err(|gone| Error::refused(gone.to_string()))
     }
 
     /// Checks every array that a batch has locked or staged for, as if one transaction had declared them.
@@ -83,7 +83,7 @@ impl Directory {
             staged.is_some_and(|it| it.spec.rows() > 0)
         };
         match lengths.into_iter().find(has_staged_rows).filter(|_| self.follows(Rules::Format9)) {
-            Some(seen) => Err(Error::BadValue(format!(
+            Some(seen) => Err(Error::bad_value(format!(
                 "this batch has appended to array {:?}, and a part's range cannot reach those rows; give it a start and a stop within the array, or use it in a later batch",
                 self.arrays.name(seen.array)
             ))),
@@ -114,7 +114,7 @@ impl Directory {
             return Ok(false);
         }
         match self.losses().check_readable(&map, &all, budget) {
-            Err(Error::RangeLost { .. }) => Ok(true),
+            Err(Error { kind: ErrorKind::RangeLost(_), .. }) => Ok(true),
             checked => checked.and(budget.check()).map(|()| false),
         }
     }

@@ -135,7 +135,7 @@ impl Doubts {
     /// What became of a transaction, if it has ever been in doubt.
     pub fn outcome(&self, txn: TxnId) -> Option<Result<Outcome>> {
         let id = self.transactions.get(&txn)?;
-        Some(self.settled.get(id).copied().ok_or(Error::OutcomeUnknown(txn)))
+        Some(self.settled.get(id).copied().ok_or(Error::outcome_unknown(txn)))
     }
 
     /// Fails for a name that is in doubt, or lies under one that is.

@@ -36,18 +36,18 @@ impl Directory {
         if let Some(&settled) = doubts.settled.get(&id) {
             let done = if settled == Outcome::Committed { "kept" } else { "undone" };
             let refusal =
-                Error::BadValue(format!("change {id} has been {done}, and that is final"));
+                Error::bad_value(format!("change {id} has been {done}, and that is final"));
             return if settled == outcome { Ok(()) } else { Err(refusal) };
         }
         if doubts.open.get(&id).is_some_and(|record| !may_settle(user, &record.doubt)) {
-            return Err(Error::PermissionDenied(format!(
+            return Err(Error::permission_denied(format!(
                 "change {id} is not user {}'s alone; ask its owner or an operator",
                 user.uid
             )));
         }
         doubts.open.get(&id).map_or(Ok(()), |record| doubts.check_turn(record, outcome))?;
         let record = doubts.remove(id).ok_or_else(|| {
-            Error::NotFound(format!("no change {id} is in doubt; `saltpan doubts` lists them"))
+            Error::not_found(format!("no change {id} is in doubt; `saltpan doubts` lists them"))
         })?;
         if outcome == Outcome::Refused
             && let Err(error) = self.restore_names(&record.doubt, fresh_id, Copies::WithBytes)
@@ -204,7 +204,7 @@ impl Directory {
             let (leaf, bytes) = (format!("undo-{id}"), 0..original.spec.bytes());
             let name = format!("{STAGING_PREFIX}{leaf}");
             if self.arrays.get(id).is_some() || self.arrays.tree.find(&name).is_some() {
-                return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
+                return Err(Error::unavailable(format!("array id {id} is in use; try again")));
             }
             let spec = ArraySpec { name: name.clone(), ..original.spec.clone() };
             self.arrays.insert(Array::new(id, spec, original.access, now));

@@ -35,7 +35,7 @@ impl Directory {
         });
         match record.and_then(|it| self.joined_by_undo(&it.doubt, *fresh_id)) {
             None => Ok(()),
-            Some([one, other]) => Err(Error::BadValue(format!(
+            Some([one, other]) => Err(Error::bad_value(format!(
                 "change {id} cannot be undone: {one:?} and {other:?} would stay one array to `purge` \
                  and `chmod`; keep it, and put the old arrays back as \"Undoing a rename\" in the \
                  runbook says. Read that first"

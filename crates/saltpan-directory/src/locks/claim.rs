@@ -77,7 +77,7 @@ impl Claim {
         }
         let is_tile = || Grid::of(spec).tile_of(&selection, Source::Hole).is_some();
         if selection.run_count() > MAX_WRITE_RUNS && !is_tile() {
-            return Err(Error::BadValue(format!(
+            return Err(Error::bad_value(format!(
                 "a write range has steps and {} separate runs, and the most is {MAX_WRITE_RUNS}; write a range without steps, or several ranges",
                 selection.run_count()
             )));

@@ -59,9 +59,9 @@ impl Directory {
     pub(crate) fn begin_all(&self, queries: &[BeginQuery]) -> Vec<Result<Begun>> {
         let (budget, mut pages) = (StepBudget::full(ANSWERING), FirstPages::default());
         let answer = |(place, query)| match self.begin(query, &mut pages, &budget) {
-            Err(_) if place > 0 && budget.is_spent() => Err(Error::Unavailable(
-                "too many ranges are being opened at once; try again".into(),
-            )),
+            Err(_) if place > 0 && budget.is_spent() => {
+                Err(Error::unavailable("too many ranges are being opened at once; try again"))
+            }
             answer => answer,
         };
         queries.iter().enumerate().map(answer).collect()
@@ -180,7 +180,7 @@ impl Directory {
     fn at_batch(&self, id: ArrayId, began: Version) -> Result<(&Array, Epoch)> {
         let found = self.at(id, began).ok().filter(|_| self.arrays.published_at(id) <= began);
         found.ok_or_else(|| {
-            Error::NotFound(format!(
+            Error::not_found(format!(
                 "array {:?} did not exist, or could not be read, when the batch began; declare it with update",
                 self.arrays.name(id)
             ))
@@ -194,12 +194,12 @@ impl Directory {
                 if version < self.arrays.published_at(id)
                     && !array.snapshots.contains_key(&version) =>
             {
-                Err(Error::NotFound(format!(
+                Err(Error::not_found(format!(
                     "array {:?} did not exist at version {version}; open arrays before you take a version",
                     self.arrays.name(id)
                 )))
             }
-            Some(array) if self.is_uncertain(array, version) => Err(Error::Unavailable(format!(
+            Some(array) if self.is_uncertain(array, version) => Err(Error::unavailable(format!(
                 "the directory has been rebuilt, and may lack commits of version {version}; begin again"
             ))),
             _ => self.at(id, version),
@@ -209,12 +209,12 @@ impl Directory {
     /// An array and its epoch at `version`, if every byte of that version is still mapped.
     pub(crate) fn at(&self, id: ArrayId, version: Version) -> Result<(&Array, Epoch)> {
         if version > self.version {
-            return Err(Error::Unavailable(format!("version {version} does not exist yet")));
+            return Err(Error::unavailable(format!("version {version} does not exist yet")));
         }
         let array = self.arrays.get(id).ok_or_else(|| self.arrays.not_found(id))?;
         match array.epoch(version) {
             Some(epoch) => Ok((array, epoch)),
-            None => Err(Error::Unavailable(format!(
+            None => Err(Error::unavailable(format!(
                 "array {:?} has no version {version} any more; begin again, or keep versions with a snapshot",
                 self.arrays.name(id)
             ))),
@@ -229,7 +229,7 @@ impl Directory {
         tiles_from: Option<u64>,
     ) -> Result<MapPage> {
         if bytes.is_empty() {
-            return Err(Error::BadValue("the map of no bytes was asked for".into()));
+            return Err(Error::bad_value("the map of no bytes was asked for"));
         }
         Ok(self.page(&self.map_at(id, version)?, bytes.clone(), tiles_from))
     }
@@ -260,7 +260,7 @@ impl Directory {
     fn map_at(&self, id: ArrayId, version: Version) -> Result<MapAt<'_>> {
         let at = |id| match self.at(id, version) {
             Ok((array, epoch)) => Ok((array, epoch.from)),
-            Err(why) => Err(Error::Unavailable(why.to_string())),
+            Err(why) => Err(Error::unavailable(why.to_string())),
         };
         let named = at(id)?;
         Ok(match named.0.target {

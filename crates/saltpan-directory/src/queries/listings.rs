@@ -33,7 +33,7 @@ impl Directory {
         let (names, is_first, after) = (self.names(), after.is_none(), after.as_deref());
         if let Some(name) = snapshot {
             if !prefix.is_empty() || !with_attrs {
-                return Err(Error::BadValue("a snapshot's arrays are listed whole".into()));
+                return Err(Error::bad_value("a snapshot's arrays are listed whole"));
             }
             return Ok(list_snapshot(names.snapshot(name)?, after));
         }

@@ -11,7 +11,7 @@ impl Directory {
     pub(super) fn describe_pinned(&self, query: &PinQuery) -> Result<Vec<Option<PinnedArray>>> {
         self.check_leased(query.reader)?;
         if query.version > self.version {
-            return Err(Error::BadValue(format!("version {} does not exist yet", query.version)));
+            return Err(Error::bad_value(format!("version {} does not exist yet", query.version)));
         }
         let budget = StepBudget::full(ANSWERING);
         let describe = |&id: &ArrayId| {

@@ -88,7 +88,7 @@ fn shown_of(map: &MapAt, layer: usize, tile: Tile, budget: &StepBudget) -> Vec<T
 
 /// Only unreadable series cost any steps, so the caller's ranges are not to blame.
 fn too_many_away(name: &str) -> Error {
-    Error::Unavailable(format!(
+    Error::unavailable(format!(
         "too many of the nodes that hold parts of array {name:?} are away; try again"
     ))
 }
@@ -220,12 +220,12 @@ impl<'a> Losses<'a> {
         let name = self.arrays.name(array.id);
         let is_starting = !self.nodes.membership.awaited.is_empty();
         Err(match first_lost(Presence::Expected) {
-            Some(bytes) => Error::RangeLost { array: name, bytes },
+            Some(bytes) => Error::range_lost(name, bytes),
             None if budget.is_spent() => return Ok(()),
             None if is_starting => Reason::Starting.error(format!(
                 "the pool is starting, and the nodes that hold part of array {name:?} are not back yet; see `saltpan status`"
             )),
-            None => Error::Unavailable(format!(
+            None => Error::unavailable(format!(
                 "the nodes that hold part of array {name:?} are still joining; try again"
             )),
         })

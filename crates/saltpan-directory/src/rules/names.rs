@@ -124,7 +124,7 @@ impl<'a> Names<'a> {
         check_name(name)?;
         self.arrays.doubts.check_snapshot(Some(name))?;
         self.catalog.snapshots.get(name).map(|it| &**it).ok_or_else(|| {
-            Error::NotFound(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
+            Error::not_found(format!("there is no snapshot {name:?}; see `saltpan snapshot ls`"))
         })
     }
 }
@@ -183,11 +183,13 @@ pub(crate) fn missing(tree: &Tree, name: &str, kind: &str) -> Error {
             name,
             format!("the unfinished write that {name:?} belongs to has been deleted; run it again"),
         ),
-        _ => Error::NotFound(format!("there is no {kind} {name:?}; `saltpan ls` lists the arrays")),
+        _ => {
+            Error::not_found(format!("there is no {kind} {name:?}; `saltpan ls` lists the arrays"))
+        }
     }
 }
 
 pub(crate) fn not_owned(kind: &str, name: &str, owner: u32) -> Error {
     let advice = "ask them or an operator";
-    Error::PermissionDenied(format!("{kind} {name:?} belongs to user {owner}; {advice}"))
+    Error::permission_denied(format!("{kind} {name:?} belongs to user {owner}; {advice}"))
 }

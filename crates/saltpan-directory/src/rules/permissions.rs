@@ -24,7 +24,7 @@ pub(crate) fn check_builder(user: &User, stage: Access, name: impl Fn() -> Strin
     if stage.owner == user.uid {
         return Ok(());
     }
-    Err(Error::PermissionDenied(format!(
+    Err(Error::permission_denied(format!(
         "{:?} is an unfinished write of user {}; an operator can only delete it whole",
         name(),
         stage.owner
@@ -34,7 +34,7 @@ pub(crate) fn check_builder(user: &User, stage: Access, name: impl Fn() -> Strin
 pub(crate) fn check_mode(mode: u16, is_group: bool) -> Result<()> {
     if mode > 0o777 | if is_group { STICKY } else { 0 } {
         let example = if is_group { "0o775, or 0o1777 for a sticky group" } else { "0o640" };
-        return Err(Error::BadValue(format!("bad mode {mode:#o}; use one like {example}")));
+        return Err(Error::bad_value(format!("bad mode {mode:#o}; use one like {example}")));
     }
     Ok(())
 }
@@ -45,7 +45,7 @@ pub(crate) fn check_handover(user: &User, old: Access, new: Access) -> Result<()
         return Ok(());
     }
     let advice = "only an operator may give an array or a group to another user, or to a Unix group of others";
-    Err(Error::PermissionDenied(advice.into()))
+    Err(Error::permission_denied(advice))
 }
 
 /// A user who adds to the tree.

@@ -104,7 +104,7 @@ impl Need {
 
     /// The error for a change that does not get it.
     pub fn refusal(self) -> Error {
-        Error::NoSpace(match self {
+        Error::no_space(match self {
             Self::Memory { uid, .. } | Self::Takeover { uid, .. } | Self::Split { uid, .. } => {
                 Limit::DirectoryMemory.reached_by(uid)
             }
@@ -282,7 +282,7 @@ impl Shares<'_> {
         {
             return Ok(());
         }
-        Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(uid)))
+        Err(Error::no_space(Limit::DirectoryMemory.reached_by(uid)))
     }
 
     /// Likewise for an array's name or attributes, which a backup's snapshot is to have room to copy.
@@ -421,7 +421,7 @@ impl Shares<'_> {
                 if let Some(unmet) = self.unmet {
                     unmet.is_over_quota.store(true, Ordering::Relaxed);
                 }
-                Err(Error::NoSpace(format!(
+                Err(Error::no_space(format!(
                     "{}: it is {}, of which {} is used, and this adds {}",
                     Limit::Quota.reached_by(uid),
                     Size(quota),
@@ -437,7 +437,7 @@ impl Shares<'_> {
         if user.operator || self.allows(Need::Flash { uid }) {
             return Ok(());
         }
-        Err(Error::NoSpace(Limit::Flash.reached_by(uid)))
+        Err(Error::no_space(Limit::Flash.reached_by(uid)))
     }
 
     /// Whether a restore's `added_bytes` are too many for a quota, but might fit once it has replaced
@@ -490,7 +490,7 @@ impl Shares<'_> {
             self.check_flash(user, owner, data_bytes as u64)?;
         }
         if !user.operator && !self.allows(Need::Takeover { uid: owner, memory_bytes }) {
-            return Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
+            return Err(Error::no_space(Limit::DirectoryMemory.reached_by(owner)));
         }
         Ok(())
     }
@@ -521,7 +521,7 @@ impl Shares<'_> {
         {
             return Ok(());
         }
-        Err(Error::NoSpace(Limit::OldVersions.reached_by(owner)))
+        Err(Error::no_space(Limit::OldVersions.reached_by(owner)))
     }
 
     /// An owner cannot be stopped for what other users keep. So those, once they keep too much, may

@@ -150,7 +150,7 @@ impl Record {
 
 /// The refusal of a command that no sound node would send.
 pub(crate) fn malformed(problem: &str) -> Error {
-    Error::Refused(format!("its record is malformed: {problem}; this is a bug, please report it"))
+    Error::refused(format!("its record is malformed: {problem}; this is a bug, please report it"))
 }
 
 /// Turns down a descriptor that no series may have.

@@ -189,7 +189,10 @@ fn a_part_that_has_lost_its_version_is_not_shown_the_array_without_its_batch() {
     assert_eq!(begin(&pool, 0..10, granted), Ok(ArrayId::staging(batch, array, false)));
     pool.expire(4);
     pool.collect(&[]);
-    assert!(matches!(begin(&pool, 0..10, granted), Err(Error::Unavailable(_))));
+    assert!(matches!(
+        begin(&pool, 0..10, granted),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+    ));
     assert_eq!(begin(&pool, 10..20, before_any), Ok(array));
 }
 
@@ -203,7 +206,7 @@ fn a_batch_is_never_told_a_later_version_than_its_own() {
     (0..3000).for_each(|_| _ = pool.write(array, 0..1));
     assert_eq!(pool.apply(publish.clone()), first);
     pool.restore();
-    assert_eq!(pool.apply(publish), Err(Error::OutcomeUnknown(batch)));
+    assert_eq!(pool.apply(publish), Err(Error::outcome_unknown(batch)));
 }
 
 /// Stages a row for each of `arrays`, and commits. Gives the batch, and what it is told.
@@ -242,7 +245,7 @@ fn a_part_is_never_told_a_later_version_than_its_own() {
     pool.stage(batch, array, 0, 7, 1);
     assert_eq!(pool.must(stage.clone()), first);
     (0..3000).for_each(|_| _ = pool.write(other, 0..1));
-    assert_eq!(pool.apply(stage), Err(Error::OutcomeUnknown(txn)));
+    assert_eq!(pool.apply(stage), Err(Error::outcome_unknown(txn)));
     assert_eq!(pool.must(Command::Refuse { txn }), Applied::Outcome(Outcome::Committed));
 }
 

@@ -33,7 +33,7 @@ fn renames_happen_together_or_not_at_all() {
         names: pairs.map(|(from, to)| (from.into(), to.into())).into(),
     };
     let taken = pool.catalog(1, rename([("a/w", "c"), ("a/x", "b")]));
-    assert!(matches!(taken, Err(Error::AlreadyExists(_))));
+    assert!(matches!(taken, Err(Error { kind: ErrorKind::AlreadyExists, .. })));
     assert_eq!(names(&pool, "a"), ["a/w", "a/x"]);
     pool.catalog(1, rename([("a/w", "b"), ("b", "a/y")])).unwrap();
     assert_eq!(names(&pool, ""), ["a-b", "a/x", "a/y", "b"]);
@@ -61,12 +61,21 @@ fn a_rename_deletes_what_it_replaces_if_that_is_the_callers_and_is_unchanged() {
 
     pool.catalog(2, CatalogChange::Create { spec: spec("theirs", &[1]), mode: 0o666 }).unwrap();
     let since = pool.version();
-    assert!(matches!(pool.catalog(1, replace("theirs", since)), Err(Error::PermissionDenied(_))));
-    assert!(matches!(pool.catalog(1, replace("copy", since)), Err(Error::NotFound(_))));
+    assert!(matches!(
+        pool.catalog(1, replace("theirs", since)),
+        Err(Error { kind: ErrorKind::PermissionDenied, .. })
+    ));
+    assert!(matches!(
+        pool.catalog(1, replace("copy", since)),
+        Err(Error { kind: ErrorKind::NotFound, reason: None, .. })
+    ));
     assert_eq!(names(&pool, ""), ["a", "copy", "theirs"]);
     pool.catalog(1, replace("a", since)).unwrap();
     assert_eq!(names(&pool, ""), ["a", "theirs"]);
-    assert!(matches!(pool.begin(old, index(0..1), None), Err(Error::NotFound(_))));
+    assert!(matches!(
+        pool.begin(old, index(0..1), None),
+        Err(Error { kind: ErrorKind::NotFound, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -87,10 +96,16 @@ fn only_an_owner_manages_an_array_and_only_an_operator_gives_it_away() {
     let give =
         CatalogChange::SetAccess { name: "a".into(), owner: Some(2), group: None, mode: None };
     for (uid, change) in [(2, CatalogChange::Delete { name: "a".into() }), (1, give.clone())] {
-        assert!(matches!(pool.catalog(uid, change), Err(Error::PermissionDenied(_))));
+        assert!(matches!(
+            pool.catalog(uid, change),
+            Err(Error { kind: ErrorKind::PermissionDenied, .. })
+        ));
     }
     pool.catalog(0, give).unwrap();
-    assert!(matches!(pool.begin(array, Index::default(), None), Err(Error::PermissionDenied(_))));
+    assert!(matches!(
+        pool.begin(array, Index::default(), None),
+        Err(Error { kind: ErrorKind::PermissionDenied, .. })
+    ));
     let stored = pool.status().users.into_iter().map(|(uid, user)| (uid, user.stored_bytes));
     assert_eq!(stored.collect::<Vec<_>>(), [(2, 10)]);
 }
@@ -103,7 +118,10 @@ fn a_user_at_the_quota_may_overwrite_but_not_grow() {
     pool.write(array, 0..10);
     pool.write(array, 2..8);
     let append = pool.append_record(array, 1);
-    assert!(matches!(pool.apply(Command::Commit(append)), Err(Error::NoSpace(_))));
+    assert!(matches!(
+        pool.apply(Command::Commit(append)),
+        Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -117,7 +135,10 @@ fn a_snapshot_keeps_a_deleted_array_until_it_goes_itself() {
     pool.write(array, 0..10);
     pool.catalog(1, CatalogChange::Delete { name: "ocean/temp".into() }).unwrap();
     pool.collect(&[]);
-    assert!(matches!(pool.begin(array, Index::default(), None), Err(Error::NotFound(_))));
+    assert!(matches!(
+        pool.begin(array, Index::default(), None),
+        Err(Error { kind: ErrorKind::NotFound, reason: None, .. })
+    ));
     assert_eq!(pool.map(array, version, 0..10), Ok(vec![piece(0..10, &extent, 0)]));
     assert_eq!(pool.status().old_versions[0].flash_bytes, 30);
     pool.catalog(1, CatalogChange::DeleteSnapshot { name: "s".into(), unchanged_since: None })
@@ -174,7 +195,10 @@ fn a_catalog_that_outgrows_the_directorys_room_is_refused_and_can_be_emptied() {
         let refused = names.iter().find(|&name| pool.catalog(1, grow(name.clone())).is_err());
         let refused = refused.expect("the catalog is larger than the directory's room").clone();
         pool.restore();
-        assert!(matches!(pool.catalog(1, grow(refused.clone())), Err(Error::NoSpace(_))));
+        assert!(matches!(
+            pool.catalog(1, grow(refused.clone())),
+            Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+        ));
         pool.catalog(1, shrink(names[0].clone())).unwrap();
         pool.catalog(1, grow(refused)).unwrap();
         pool.restore();
@@ -217,7 +241,10 @@ fn shared_bytes_last_until_their_last_array_goes_and_their_loss_is_loud_in_each(
     let shard = pool.write_on(source, 0..90, 1, &[2, 3, 4]).shards().next().unwrap();
     let version = pool.version();
     let reflink = || CatalogChange::Reflink { source, version, name: "b".into(), bytes: 10..100 };
-    assert!(matches!(pool.catalog(2, reflink()), Err(Error::PermissionDenied(_))));
+    assert!(matches!(
+        pool.catalog(2, reflink()),
+        Err(Error { kind: ErrorKind::PermissionDenied, .. })
+    ));
     pool.catalog(1, reflink()).unwrap();
     pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
     pool.collect(&[]);
@@ -226,7 +253,9 @@ fn shared_bytes_last_until_their_last_array_goes_and_their_loss_is_loud_in_each(
 
     (2..5).for_each(|node| pool.expire(node));
     let lost = pool.begin(copy, index(0..100), None);
-    assert!(matches!(lost, Err(Error::RangeLost { bytes, .. }) if bytes == (10..90)));
+    assert!(
+        matches!(lost, Err(Error { kind: ErrorKind::RangeLost(bytes), .. }) if bytes == (10..90))
+    );
     pool.catalog(1, CatalogChange::Truncate { lengths: vec![("b".into(), 10)] }).unwrap();
     pool.collect(&[]);
     assert_eq!(pool.begin(copy, index(0..100), None).unwrap().ranges[0].shape, [10]);

@@ -121,7 +121,10 @@ fn a_shard_that_could_bring_lost_bytes_back_is_kept_and_taken_back() {
     assert_eq!(pool.verdict(shards[0]), Verdict::Wanted);
     shards[1..].iter().for_each(|&shard| _ = pool.must(missing(shard)));
     assert_eq!(pool.garbage, []);
-    assert!(matches!(pool.begin(array, index(0..100), None), Err(Error::RangeLost { .. })));
+    assert!(matches!(
+        pool.begin(array, index(0..100), None),
+        Err(Error { kind: ErrorKind::RangeLost(_), .. })
+    ));
 
     let mut other_cut = shards[0];
     other_cut.1.name.data = 2;
@@ -139,7 +142,10 @@ fn hazard_6_a_refusal_is_final_and_keeps_the_shards_until_the_close() {
     let (mut pool, commit) = prepared();
     let (txn, shard) = (commit.txn, first_shard(&extent_in(&commit)));
     assert_eq!(pool.must(Command::Refuse { txn }), Applied::Outcome(Outcome::Refused));
-    assert!(matches!(pool.apply(Command::Commit(commit)), Err(Error::Refused(_))));
+    assert!(matches!(
+        pool.apply(Command::Commit(commit)),
+        Err(Error { kind: ErrorKind::Refused, reason: None, .. })
+    ));
     assert_eq!(pool.verdict(shard), Verdict::Undecided);
     pool.close(txn);
     assert_eq!(pool.verdict(shard), Verdict::Garbage);
@@ -161,12 +167,15 @@ fn hazard_6_an_outcome_lasts_two_days_and_then_is_an_error() {
             pool.must(Command::Maintenance(Maintenance::Tick { elapsed_s: 3600 }));
             match pool.apply(Command::Refuse { txn }) {
                 Ok(Applied::Outcome(Outcome::Committed)) => assert!(hour < 100),
-                Err(Error::NotFound(_)) => assert!(hour > 48),
+                Err(Error { kind: ErrorKind::NotFound, reason: None, .. }) => assert!(hour > 48),
                 other => panic!("after {hour} h: {other:?}"),
             }
         }
         let never = Command::Refuse { txn: TxnId { incarnation: Incarnation(2), ..txn } };
-        assert!(matches!(pool.apply(never), Err(Error::NotFound(_))));
+        assert!(matches!(
+            pool.apply(never),
+            Err(Error { kind: ErrorKind::NotFound, reason: None, .. })
+        ));
     }
 }
 
@@ -179,7 +188,7 @@ fn a_repeated_append_happens_once_and_is_never_told_a_wrong_place() {
     pool.write(array, 0..1);
     assert_eq!(pool.apply(append.clone()), first);
     (0..3000).for_each(|_| _ = pool.write(array, 0..1));
-    assert!(matches!(pool.apply(append), Err(Error::OutcomeUnknown(_))));
+    assert!(matches!(pool.apply(append), Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. })));
     assert_eq!(pool.begin(array, Index::default(), None).unwrap().ranges[0].shape, [10]);
 }
 
@@ -193,7 +202,7 @@ fn a_repeated_commit_is_never_told_a_later_version_than_its_own() {
     let first = pool.apply(commit.clone());
     assert_eq!(pool.apply(commit.clone()), first);
     (0..3000).for_each(|_| _ = pool.write(array, 0..1));
-    assert_eq!(pool.apply(commit), Err(Error::OutcomeUnknown(txn)));
+    assert_eq!(pool.apply(commit), Err(Error::outcome_unknown(txn)));
     assert_eq!(pool.must(Command::Refuse { txn }), Applied::Outcome(Outcome::Committed));
 }
 
@@ -219,7 +228,7 @@ fn loss_is_exact_to_the_byte_and_heals() {
     let array = pool.create(spec("a", &[20_000]));
     pool.write_on(array, 100..12_388, 3, &[0, 3, 1, 4, 5]);
     (3..6).for_each(|node| pool.expire(node));
-    let lost = |bytes| Err(Error::RangeLost { array: "a".into(), bytes });
+    let lost = |bytes| Err(Error::range_lost("a", bytes));
     let read = |pool: &Pool, index| pool.begin(array, index, None).map(drop);
     assert_eq!(read(&pool, Index::default()), lost(4196..8292));
     assert_eq!((read(&pool, index(0..4196)), read(&pool, index(8292..9000))), (Ok(()), Ok(())));
@@ -231,7 +240,10 @@ fn loss_is_exact_to_the_byte_and_heals() {
     assert_eq!((status.lost_bytes, status.lost), (804, vec![("a".into(), 4196..5000)]));
     pool.restore();
     pool.must(pool.join_command(4));
-    assert!(matches!(read(&pool, Index::default()), Err(Error::Unavailable(_))));
+    assert!(matches!(
+        read(&pool, Index::default()),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+    ));
     pool.start(4);
     assert_eq!((read(&pool, Index::default()), pool.status().lost_bytes), (Ok(()), 0));
 }

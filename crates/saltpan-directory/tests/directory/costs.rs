@@ -50,7 +50,9 @@ fn crafted_strides_are_refused_and_change_nothing() {
     };
     let txn = pool.txn(0);
     let refusal = pool.lock_as(txn, 1, &(0..4096).map(comb).collect::<Vec<_>>());
-    assert!(matches!(refusal, Err(Error::BadValue(why)) if why.contains("fewer and larger")));
+    assert!(
+        matches!(refusal, Err(Error { kind: ErrorKind::BadValue, reason: None, message: why, .. }) if why.contains("fewer and larger"))
+    );
     assert_eq!(pool.status().locks, []);
     // One such range for each rank is how a cyclic distribution is written.
     for rank in 0..1000 {
@@ -115,7 +117,7 @@ fn one_users_locks_take_a_bounded_memory_and_leave_room_for_others() {
     };
     let taken = [1, 2, 3].map(|uid| (0..).take_while(|_| lock(uid, 4096).is_ok()).count());
     assert!((8..20).contains(&taken[0]) && taken[1] < taken[0] && taken[2] == 0, "{taken:?}");
-    assert!(matches!(lock(1, 4096), Err(Error::NoSpace(_))));
+    assert!(matches!(lock(1, 4096), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
     assert!(matches!(lock(4, 10), Ok(Applied::Begun(_))));
 }
 
@@ -135,7 +137,10 @@ fn a_begin_of_5000_columns_gets_one_page_of_the_map() {
     assert!(codec::encode(&answer).len() < 4 << 20);
     let Answer::Begin(begins) = answer else { panic!("{answer:?}") };
     assert_eq!(begins[0].as_ref().unwrap().first_pages.iter().flatten().count(), 1);
-    assert!(matches!(begins[63], Err(Error::Unavailable(_))), "it is told to try again");
+    assert!(
+        matches!(begins[63], Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })),
+        "it is told to try again"
+    );
 }
 
 #[test]

@@ -6,8 +6,8 @@ use proptest::prelude::*;
 use saltpan_directory::{Directory, Replay};
 use saltpan_proto::directory::{Answer, Applied, Command, Query};
 use saltpan_proto::{
-    ArrayId, ArrayListing, CatalogChange, Doubt, Edit, Error, Index, Outcome, Reason, Result,
-    TreePage, TxnId, Version,
+    ArrayId, ArrayListing, CatalogChange, Doubt, Edit, Error, ErrorKind, Index, Outcome, Reason,
+    Result, TreePage, TxnId, Version,
 };
 
 use crate::pool::{Pool, spec, update, user};
@@ -108,7 +108,7 @@ impl Pool {
 }
 
 fn is_in_doubt<T>(result: Result<T>) -> bool {
-    result.is_err_and(|error| error.reason() == Some(Reason::InDoubt))
+    result.is_err_and(|error| error.reason == Some(Reason::InDoubt))
 }
 
 fn delete(name: &str) -> Edit {
@@ -139,7 +139,7 @@ fn a_write_in_doubt_stops_every_use_of_its_array_and_no_other() {
     };
     assert_eq!((&names[..], &transactions[..]), (&["g/a".to_string()][..], &[txn][..]));
     assert_eq!(pool.status().doubts, 1);
-    assert_eq!(pool.outcome(txn), Err(Error::OutcomeUnknown(txn)));
+    assert_eq!(pool.outcome(txn), Err(Error::outcome_unknown(txn)));
     let (locker, append) = (pool.txn(0), pool.append_record(array, 1));
     assert!(is_in_doubt(pool.id_of("g/a")));
     assert!(is_in_doubt(pool.begin(array, Index::default(), None)));
@@ -163,13 +163,22 @@ fn a_write_in_doubt_stops_every_use_of_its_array_and_no_other() {
     let version = pool.listing("", Some(before)).expect("it can be looked at").version;
     assert!(pool.begin(array, Index::default(), Some(version)).is_ok());
 
-    assert!(matches!(pool.settle(2, id, Outcome::Committed), Err(Error::PermissionDenied(_))));
+    assert!(matches!(
+        pool.settle(2, id, Outcome::Committed),
+        Err(Error { kind: ErrorKind::PermissionDenied, .. })
+    ));
     pool.settle(1, id, Outcome::Committed).expect("it is the owner");
     assert_eq!(pool.outcome(txn), Ok(Outcome::Committed));
     assert!(pool.begin(array, Index::default(), None).is_ok());
     assert_eq!(pool.settle(1, id, Outcome::Committed), Ok(()));
-    assert!(matches!(pool.settle(1, id, Outcome::Refused), Err(Error::BadValue(_))));
-    assert!(matches!(pool.settle(0, id + 1, Outcome::Refused), Err(Error::NotFound(_))));
+    assert!(matches!(
+        pool.settle(1, id, Outcome::Refused),
+        Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+    ));
+    assert!(matches!(
+        pool.settle(0, id + 1, Outcome::Refused),
+        Err(Error { kind: ErrorKind::NotFound, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -200,7 +209,7 @@ fn only_an_operator_settles_what_concerns_two_users_or_a_quota() {
         for uid in [1, 2] {
             assert!(matches!(
                 pool.settle(uid, id, Outcome::Refused),
-                Err(Error::PermissionDenied(_))
+                Err(Error { kind: ErrorKind::PermissionDenied, .. })
             ));
         }
         pool.settle(0, id, Outcome::Refused).expect("an operator may");
@@ -357,14 +366,14 @@ fn a_decision_in_the_tail_of_a_later_rebuild_is_in_doubt_itself() {
         pool.rebuild(certain);
 
         assert!(is_in_doubt(pool.id_of("a")));
-        assert_eq!(pool.outcome(txn), Err(Error::OutcomeUnknown(txn)));
+        assert_eq!(pool.outcome(txn), Err(Error::outcome_unknown(txn)));
         pool.settle(1, pool.doubts()[0].id, second).expect("it is the owner");
         if second == Outcome::Committed {
             assert_eq!((pool.outcome(txn), pool.contents(None)), (Ok(decision), last));
             continue;
         }
         assert_eq!(pool.doubts(), std::slice::from_ref(&first));
-        assert_eq!(pool.outcome(txn), Err(Error::OutcomeUnknown(txn)));
+        assert_eq!(pool.outcome(txn), Err(Error::outcome_unknown(txn)));
         let (other, contents) = match decision {
             Outcome::Committed => (Outcome::Refused, before),
             Outcome::Refused => (Outcome::Committed, after),

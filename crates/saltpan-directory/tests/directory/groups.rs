@@ -58,10 +58,13 @@ fn a_tree_of_any_size_is_replaced_at_once_and_freed_bit_by_bit() {
     assert!(pool.allowances.iter().all(|&steps| steps < 2 << 20), "{:?}", pool.allowances);
     assert!(pool.status().arrays > 3 * ARRAYS as u64 / 2, "most have yet to be freed");
     assert_ne!(array(&pool, "ocean/99999").unwrap().id, old);
-    assert!(matches!(pool.begin(old, index(0..9), None), Err(Error::NotFound(_))));
+    assert!(matches!(
+        pool.begin(old, index(0..9), None),
+        Err(Error { kind: ErrorKind::NotFound, reason: None, .. })
+    ));
     let extent = pool.extent(writer, 9, 1, &[0, 1, 2]);
     let late = Command::Commit(pool.record(writer, old, 0, &extent));
-    assert!(matches!(pool.apply(late), Err(Error::Refused(_))));
+    assert!(matches!(pool.apply(late), Err(Error { kind: ErrorKind::Refused, reason: None, .. })));
 
     let mut leader = Leader::new(pool);
     leader.run_ms(30_000);
@@ -159,7 +162,7 @@ fn errors_and_status_give_the_name_that_an_array_has_after_its_group_has_moved()
     pool.edit(1, Edit::rename("old", "new")).unwrap();
     (2..5).for_each(|node| pool.expire(node));
     let lost = pool.begin(id, index(0..9), None);
-    assert_eq!(lost, Err(Error::RangeLost { array: "new/temp".into(), bytes: 0..9 }));
+    assert_eq!(lost, Err(Error::range_lost("new/temp", 0..9)));
     assert_eq!(pool.status().lost[0].0, "new/temp");
     pool.edit(1, delete("new")).unwrap();
     assert!(pool.begin(id, index(0..9), None).unwrap_err().to_string().contains("new/temp"));
@@ -173,10 +176,16 @@ fn no_move_makes_a_name_too_long_or_hides_its_cost() {
     pool.create(spec(&format!(".staging/s/{longest}/{leaf}"), &[1]));
     pool.create(spec(&format!(".staging/s/{longest}g/{leaf}"), &[1]));
     let publish = |name: &str| Edit::rename(&format!(".staging/s/{name}"), name);
-    assert!(matches!(pool.edit(1, publish(&format!("{longest}g"))), Err(Error::BadValue(_))));
+    assert!(matches!(
+        pool.edit(1, publish(&format!("{longest}g"))),
+        Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+    ));
     pool.edit(1, publish(&longest)).unwrap();
     let too_long = Edit::rename(&longest, &format!("{longest}g"));
-    assert!(matches!(pool.edit(1, too_long), Err(Error::BadValue(_))));
+    assert!(matches!(
+        pool.edit(1, too_long),
+        Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+    ));
 
     (0..100).for_each(|at| _ = pool.create(spec(&format!("a/{at}"), &[1])));
     let before = pool.directory.footprint_bytes();
@@ -216,7 +225,7 @@ fn a_stage_goes_whole_and_is_never_made_again_by_its_builder() {
     pool.must(Command::Maintenance(Maintenance::DeleteAbandoned { stage }));
     let create = Edit::CreateArray { spec: spec(".staging/s/new/more", &[1]), mode: None };
     for edit in [create, Edit::rename(".staging/s/new", "d")] {
-        assert_eq!(pool.edit(1, edit).unwrap_err().reason(), Some(Reason::StageGone));
+        assert_eq!(pool.edit(1, edit).unwrap_err().reason, Some(Reason::StageGone));
     }
 }
 
@@ -231,7 +240,10 @@ fn an_operator_whose_stage_is_gone_fills_none_that_a_stranger_has_made_in_its_na
         CatalogChange::Reflink { source, version, name: ".staging/s/0".into(), bytes: 0..9 };
     let create = CatalogChange::Create { spec: spec(".staging/s/1", &[9]), mode: 0o600 };
     for change in [reflink, create, Edit::rename(".staging/s/0", "restored").into()] {
-        assert!(matches!(pool.catalog(0, change), Err(Error::PermissionDenied(_))));
+        assert!(matches!(
+            pool.catalog(0, change),
+            Err(Error { kind: ErrorKind::PermissionDenied, .. })
+        ));
     }
     pool.edit(0, delete(".staging/s")).unwrap();
 }
@@ -247,7 +259,10 @@ fn another_users_group_deep_in_a_tree_keeps_it_from_being_deleted_replaced_or_hi
             .unwrap();
         for edit in [delete("mine"), replace("new", "mine"), Edit::rename("mine", ".staging/s/old")]
         {
-            assert!(matches!(pool.edit(1, edit), Err(Error::PermissionDenied(_))));
+            assert!(matches!(
+                pool.edit(1, edit),
+                Err(Error { kind: ErrorKind::PermissionDenied, .. })
+            ));
         }
         pool.edit(2, chmod("mine/a/b/theirs", 0o777)).unwrap();
         pool.edit(1, delete("mine")).unwrap();
@@ -271,7 +286,10 @@ fn a_groups_lock_is_for_those_who_may_write_it_or_its_arrays_and_saves_nothing()
         };
         pool.apply(Command::Lock(request)).map(|_| txn)
     };
-    assert!(matches!(lock_as_other(&mut pool), Err(Error::PermissionDenied(_))));
+    assert!(matches!(
+        lock_as_other(&mut pool),
+        Err(Error { kind: ErrorKind::PermissionDenied, .. })
+    ));
     pool.edit(1, chmod("d/temp", 0o666)).unwrap();
     let first = lock_as_other(&mut pool).unwrap();
     let second = pool.lock(0, &[lock_of(group)]);
@@ -281,8 +299,14 @@ fn a_groups_lock_is_for_those_who_may_write_it_or_its_arrays_and_saves_nothing()
     assert!(pool.holds(second));
     let extent = pool.extent(second, 1, 1, &[0, 1, 2]);
     let write = Command::Commit(pool.record(second, group, 0, &extent));
-    assert!(matches!(pool.apply(write), Err(Error::BadValue(_))));
-    assert!(matches!(pool.begin(group, Index::default(), None), Err(Error::BadValue(_))));
+    assert!(matches!(
+        pool.apply(write),
+        Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+    ));
+    assert!(matches!(
+        pool.begin(group, Index::default(), None),
+        Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -345,7 +369,10 @@ fn groups_count_towards_their_owners_share() {
     limit_room(&mut pool, 16 << 20);
     let deep = |at| Edit::create_group(&format!("{at}{}", "/g".repeat(200)), None);
     let refusal = (0..100).find_map(|at| pool.edit(7, deep(at)).err());
-    assert!(matches!(refusal, Some(Error::NoSpace(_))), "{refusal:?}");
+    assert!(
+        matches!(refusal, Some(Error { kind: ErrorKind::NoSpace, reason: None, .. })),
+        "{refusal:?}"
+    );
     pool.edit(1, Edit::create_group("mine", None)).unwrap();
     ["0", "1"].into_iter().for_each(|name| _ = pool.edit(7, delete(name)).unwrap());
     pool.collect(&[]);
@@ -357,5 +384,5 @@ fn a_revision_that_is_too_much_work_says_so_and_changes_nothing() {
     let mut pool = Pool::new(3);
     let deep = |at| Edit::create_group(&format!("{at}{}", "/g".repeat(250)), None);
     let refusal = pool.catalog(1, Revision::of((0..1000).map(deep)).into()).unwrap_err();
-    assert_eq!((refusal.reason(), pool.directory.footprint_bytes()), (Some(Reason::TooLarge), 0));
+    assert_eq!((refusal.reason, pool.directory.footprint_bytes()), (Some(Reason::TooLarge), 0));
 }

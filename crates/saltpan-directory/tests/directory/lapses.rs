@@ -191,7 +191,7 @@ fn a_read_that_begins_between_the_end_of_a_lease_and_the_next_join_keeps_its_ver
     paused.leader.run_ms(1000);
     paused.rejoin();
     let begun = match early {
-        Err(Error::Unavailable(_)) => begin(&paused.leader.pool),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }) => begin(&paused.leader.pool),
         answered => answered,
     };
     let version = begun.expect("a node that has joined again can read").version;
@@ -324,7 +324,9 @@ fn nothing_is_given_up_for_a_commit_that_is_over_its_quota_too() {
         leader.run_ms(100);
         leader.pool.log(append.clone()).err()
     });
-    assert!(matches!(refusal, Some(Error::NoSpace(why)) if why.contains("their quota")));
+    assert!(
+        matches!(refusal, Some(Error { kind: ErrorKind::NoSpace, reason: None, message: why, .. }) if why.contains("their quota"))
+    );
     leader.run_ms(10_000);
     assert!(leader.pool.map(array, version, 0..1).is_ok(), "it was given up for nothing");
 }
@@ -394,7 +396,7 @@ fn kept_versions_go_for_a_change_to_the_catalog_only_if_it_then_fits() {
         let (mut now, next) = (leader.pool.directory.clone(), Version(leader.pool.version().0 + 1));
         let old = now.clone();
         let first = now.apply(next, command.clone()).0;
-        let refusal = Error::NoSpace(share::Limit::DirectoryMemory.reached_by(1));
+        let refusal = Error::no_space(share::Limit::DirectoryMemory.reached_by(1));
         assert!(
             if fits { first == Ok(Applied::AwaitsCollection(refusal)) } else { first.is_err() },
             "{kind}: {first:?}"

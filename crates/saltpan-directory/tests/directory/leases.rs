@@ -167,7 +167,10 @@ fn hazard_4_a_drain_waits_for_writers_and_moves_pinned_versions_too() {
     let pin = Pin { array, version: pool.version(), uid: 1 };
     pool.write(array, 0..100);
     pool.drain(3).unwrap();
-    assert!(matches!(pool.drain(2), Err(Error::BadValue(_))), "two nodes would be left");
+    assert!(
+        matches!(pool.drain(2), Err(Error { kind: ErrorKind::BadValue, reason: None, .. })),
+        "two nodes would be left"
+    );
     pool.start(3);
     let mut leader = Leader::new(pool);
     (leader.pins, leader.open_writers) = (vec![(0, pin)], 1);
@@ -312,10 +315,10 @@ fn a_drain_needs_an_operator_and_room() {
     let mut pool = Pool::new(4);
     let denied =
         pool.apply(Command::Drain { node: NodeId(3), mode: Default::default(), user: user(1) });
-    assert!(matches!(denied, Err(Error::PermissionDenied(_))));
+    assert!(matches!(denied, Err(Error { kind: ErrorKind::PermissionDenied, .. })));
     let array = pool.create(spec("a", &[1 << 30]));
     pool.write(array, 0..1000 << 20);
-    assert!(matches!(pool.drain(3), Err(Error::NoSpace(_))));
+    assert!(matches!(pool.drain(3), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
 }
 
 #[test]
@@ -442,8 +445,8 @@ fn five_directory_only_nodes_let_the_directory_outgrow_the_others_and_must_then_
     assert!(!fits(&mut pool, 0..500));
     start(&mut pool, 7, 0, 1 << 30);
     assert!(fits(&mut pool, 500..1000));
-    assert!(matches!(pool.drain(7), Err(Error::NoSpace(_))));
+    assert!(matches!(pool.drain(7), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
     start(&mut pool, 8, 0, 1 << 30);
     assert!(pool.drain(7).is_ok());
-    assert!(matches!(pool.drain(6), Err(Error::NoSpace(_))));
+    assert!(matches!(pool.drain(6), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
 }

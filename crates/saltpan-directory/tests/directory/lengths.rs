@@ -49,7 +49,7 @@ fn an_update_beside_an_append_is_refused() {
     let append = pool.append_record(array, 5);
     pool.must(Command::Commit(append));
 
-    assert_eq!(pool.log(command).unwrap_err().reason(), Some(Reason::OtherRows));
+    assert_eq!(pool.log(command).unwrap_err().reason, Some(Reason::OtherRows));
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_batch_is_refused_if_any_part_saw_another_length() {
             }
         }
         let published = pool.apply(Command::Publish { txn: batch });
-        let is_refused = published.as_ref().is_err_and(|it| it.reason() == Some(Reason::OtherRows));
+        let is_refused = published.as_ref().is_err_and(|it| it.reason == Some(Reason::OtherRows));
         assert_eq!(is_refused, lengths != [10; 3], "{lengths:?}: {published:?}");
     }
 }

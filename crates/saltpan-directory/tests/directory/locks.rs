@@ -59,7 +59,10 @@ fn ranges_are_taken_all_at_once_and_freed_when_a_lease_ends() {
     pool.expire(1);
     let granted = Applied::Granted(pool.version());
     assert_eq!(pool.lock_as(both, 1, &[]), Ok(granted), "a repeat gives the same grant");
-    assert!(matches!(pool.lock_as(first, 1, &[]), Err(Error::Unavailable(_))));
+    assert!(matches!(
+        pool.lock_as(first, 1, &[]),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -94,7 +97,10 @@ fn a_waiter_learns_that_its_array_is_gone() {
     let [_, waiter] = [0, 1].map(|node| pool.lock(node, &[update(array, 0..10)]));
     pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
     let granted = pool.directory.query(&Query::Granted { txn: waiter });
-    assert!(matches!(granted, Err(Error::NotFound(_))), "{granted:?}");
+    assert!(
+        matches!(granted, Err(Error { kind: ErrorKind::NotFound, reason: None, .. })),
+        "{granted:?}"
+    );
 }
 
 #[test]
@@ -105,11 +111,17 @@ fn bad_requests_lock_nothing() {
     let column = Declared { array, intent: Intent::Write(Index(vec![Axis::ALL, odd])) };
     for ranges in [vec![column], vec![update(array, 0..10), update(array, 9..20)]] {
         let txn = pool.txn(0);
-        assert!(matches!(pool.lock_as(txn, 1, &ranges), Err(Error::BadValue(_))));
+        assert!(matches!(
+            pool.lock_as(txn, 1, &ranges),
+            Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+        ));
     }
     pool.drain(3).unwrap();
     let txn = pool.txn(3);
-    assert!(matches!(pool.lock_as(txn, 1, &[update(array, 0..1)]), Err(Error::Unavailable(_))));
+    assert!(matches!(
+        pool.lock_as(txn, 1, &[update(array, 0..1)]),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+    ));
     assert_eq!(pool.status().locks, []);
 }
 
@@ -123,9 +135,12 @@ fn hazard_12_cycles_are_deadlocks() {
     for node in 0..3 {
         assert!(matches!(lock(node, node.into()), Ok(Applied::Begun(_))));
     }
-    assert!(matches!(lock(0, 0), Err(Error::Deadlock(_))), "a thread waits for itself");
+    assert!(
+        matches!(lock(0, 0), Err(Error { kind: ErrorKind::Deadlock, .. })),
+        "a thread waits for itself"
+    );
     assert_eq!((lock(0, 1), lock(1, 2)), (Ok(Applied::Queued), Ok(Applied::Queued)));
-    assert!(matches!(lock(2, 0), Err(Error::Deadlock(_))));
+    assert!(matches!(lock(2, 0), Err(Error { kind: ErrorKind::Deadlock, .. })));
 }
 
 #[test]

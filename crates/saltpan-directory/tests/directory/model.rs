@@ -212,7 +212,10 @@ impl Model {
                 }
                 Err(_) => {
                     assert!(version < self.horizon && !self.pins.contains(&version));
-                    assert!(matches!(self.read(version, 0..1), Err(Error::Unavailable(_))));
+                    assert!(matches!(
+                        self.read(version, 0..1),
+                        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+                    ));
                 }
             }
             let times = self.times[within.clone()].iter().chain(&self.times[64..]);
@@ -272,7 +275,10 @@ fn hazard_3_a_long_reader_holds_its_own_version_and_a_late_pin_gets_an_error() {
     pool.collect(&[pin(3), pin(9)]);
     assert_eq!(pool.status().extents, 2);
     assert_eq!(pool.map(array, versions[3], 0..100).unwrap().len(), 1);
-    assert!(matches!(pool.map(array, versions[9], 0..100), Err(Error::Unavailable(_))));
+    assert!(matches!(
+        pool.map(array, versions[9], 0..100),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+    ));
 }
 
 #[test]

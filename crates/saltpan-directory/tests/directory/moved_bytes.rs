@@ -87,7 +87,7 @@ fn has_receipt(pool: &Pool) -> bool {
 }
 
 fn is_refused(applied: &Result<Applied>) -> bool {
-    matches!(applied.clone().map_err(Error::without_reason), Err(Error::Refused(_)))
+    matches!(applied.clone(), Err(Error { kind: ErrorKind::Refused, .. }))
 }
 
 /// A box of a field of up to 20 x 5 x 6 bytes, and whether it is written as a hole.
@@ -374,7 +374,8 @@ fn set_access(pool: &mut Pool, array: ArrayId, owner: u32, mode: u16) {
 
 #[test]
 fn only_a_users_own_hidden_bytes_move_and_only_to_where_they_may_write() {
-    let is_denied = |applied| matches!(applied, Err(Error::PermissionDenied(_)));
+    let is_denied =
+        |applied| matches!(applied, Err(Error { kind: ErrorKind::PermissionDenied, .. }));
     let (mut pool, source, target) = scene();
     let visible = pool.create(spec("b", &[10]));
     assert!(is_denied(try_to_move(&mut pool, moving(visible, target), 10)));
@@ -397,7 +398,10 @@ fn bytes_that_move_to_another_user_need_room_in_that_users_quota() {
     for (uid, bytes) in [(1, 1000), (2, 999)] {
         pool.catalog(0, CatalogChange::SetQuota { uid, bytes: Some(bytes) }).unwrap();
     }
-    assert!(matches!(try_to_move(&mut pool, moving(source, target), 1000), Err(Error::NoSpace(_))));
+    assert!(matches!(
+        try_to_move(&mut pool, moving(source, target), 1000),
+        Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
     pool.catalog(0, CatalogChange::SetQuota { uid: 2, bytes: Some(1000) }).unwrap();
     try_to_move(&mut pool, moving(source, target), 1000).unwrap();
     (0..3).for_each(|_| pool.collect(&[]));
@@ -419,7 +423,9 @@ fn a_user_whose_quota_is_full_can_move_their_own_bytes() {
 
 #[test]
 fn a_move_that_cannot_be_right_is_turned_down() {
-    let is_bad = |applied: Result<_>| matches!(applied, Err(Error::BadValue(_)));
+    let is_bad = |applied: Result<_>| {
+        matches!(applied, Err(Error { kind: ErrorKind::BadValue, reason: None, .. }))
+    };
     let (mut pool, source, target) = scene();
     let before = [source, target].map(|it| seen(&pool, it, None));
     for shape in [&[5, 2][..], &[0], &[]] {
@@ -444,7 +450,10 @@ fn a_move_that_cannot_be_right_is_turned_down() {
         assert!(is_bad(pool.apply(publish(batch, moving(source, target)))));
     }
     let alone = CatalogChange::Revise { revision: moving(source, target).into(), lengths: vec![] };
-    assert!(matches!(pool.catalog(1, alone), Err(Error::BadValue(_))));
+    assert!(matches!(
+        pool.catalog(1, alone),
+        Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+    ));
     let revised = Revised { revision: moving(source, target), fresh_id: ArrayId(1 << 40) }.into();
     let commit = pool.append_record(target, 1);
     assert!(is_bad(pool.apply(Command::CommitRevised { commit, revised })));

@@ -26,7 +26,7 @@ pub fn lock_of(group: ArrayId) -> Declared {
 }
 
 pub fn conflict_in<T>(result: &Result<T>) -> Option<Conflict> {
-    match result.as_ref().err()?.reason()? {
+    match result.as_ref().err()?.reason? {
         Reason::Conflict(conflict) => Some(conflict),
         _ => None,
     }

@@ -86,7 +86,7 @@ fn bytes_that_a_snapshot_does_not_show_cannot_make_it_lost() {
     assert_eq!(pool.begin(array, column(0), None).err(), None);
     assert_eq!(pool.begin(array, column(0), Some(version)).err(), None);
     let shown = pool.begin(array, Index::default(), Some(version)).err();
-    assert_eq!(shown, Some(Error::RangeLost { array: "a".into(), bytes: 1..3 }));
+    assert_eq!(shown, Some(Error::range_lost("a", 1..3)));
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn hundreds_of_lost_rows_do_not_make_hundreds_of_columns_over_them_lost() {
         pool.begin(array, Index(vec![Axis::ALL, columns]), None).err()
     };
     assert_eq!(begin(800), None);
-    assert_eq!(begin(801), Some(Error::RangeLost { array: "a".into(), bytes: 299_800..299_801 }));
+    assert_eq!(begin(801), Some(Error::range_lost("a", 299_800..299_801)));
 }
 
 /// The entry that merges an overlay does nothing else, so another rank can always start a new one first.

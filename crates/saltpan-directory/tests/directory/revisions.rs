@@ -70,7 +70,7 @@ fn every_kind_of_change_is_refused_by_its_condition() {
         let (late, control) = (command_at(stale), command_at(current));
         let before = (listed(&pool), pool.directory.query(&Query::Snapshots { after: None }));
         let refusal = pool.apply(late).expect_err("its condition does not hold");
-        assert_eq!(refusal.reason(), Some(Reason::Conflict(Conflict::Changed)), "{change:?}");
+        assert_eq!(refusal.reason, Some(Reason::Conflict(Conflict::Changed)), "{change:?}");
         assert_eq!(
             (listed(&pool), pool.directory.query(&Query::Snapshots { after: None })),
             before
@@ -92,7 +92,7 @@ fn rows_names_and_attributes_appear_together_and_once() {
     let again = Revision::of([receipt()]);
     let commit = pool.append_record(a, 3);
     let repeat = pool.apply(Command::CommitRevised { commit, revised: revised(again) });
-    assert!(matches!(repeat, Err(Error::AlreadyExists(_))));
+    assert!(matches!(repeat, Err(Error { kind: ErrorKind::AlreadyExists, .. })));
     pool.restore();
 }
 
@@ -150,7 +150,7 @@ fn a_stranger_edits_nothing_and_adds_nothing_to_a_group() {
         Edit::CreateArray { spec: spec("d/x", &[1]), mode },
     ];
     for edit in replacement().edits.into_iter().take(3).chain(others) {
-        assert!(matches!(pool.edit(2, edit), Err(Error::PermissionDenied(_))));
+        assert!(matches!(pool.edit(2, edit), Err(Error { kind: ErrorKind::PermissionDenied, .. })));
     }
     assert!(pool.catalog(1, replacement().into()).is_ok());
 }
@@ -213,6 +213,9 @@ fn a_revision_copies_none_of_the_texts_that_it_leaves_as_they_are() {
     let edits = [chmod, Edit::rename("a", "b"), Edit::rename("b", "a")].into_iter().cycle();
     let revision = Revision::of(edits.take(999).chain([Edit::rename("missing", "c")]));
     let before = ALLOCATED_BYTES.get();
-    assert!(matches!(pool.catalog(1, revision.into()), Err(Error::NotFound(_))));
+    assert!(matches!(
+        pool.catalog(1, revision.into()),
+        Err(Error { kind: ErrorKind::NotFound, reason: None, .. })
+    ));
     assert!(ALLOCATED_BYTES.get() - before < 32 << 20);
 }

@@ -162,7 +162,7 @@ fn a_loss_in_one_extent_leaves_the_rest_of_its_series_readable() {
     assert!(pool.begin(array, index(0..lost.start), None).is_ok());
     assert!(pool.begin(array, index(lost.end..120 * MIB), None).is_ok());
     let everything = pool.begin(array, Index::default(), None).map(drop);
-    assert_eq!(everything, Err(Error::RangeLost { array: "a".into(), bytes: lost }));
+    assert_eq!(everything, Err(Error::range_lost("a", lost)));
 }
 
 #[test]

@@ -77,7 +77,10 @@ fn an_old_version_is_charged_to_whoever_keeps_it_and_not_to_its_owner() {
         assert_eq!(pool.status().users[&1], owner);
     }
     pool.restore();
-    assert!(matches!(pool.catalog(7, snapshot("3", "public")), Err(Error::NoSpace(_))));
+    assert!(matches!(
+        pool.catalog(7, snapshot("3", "public")),
+        Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
     assert_eq!(pool.status().users[&7].at_limit, [Limit::Quota]);
 
     pool.catalog(1, CatalogChange::Delete { name: "public".into() }).unwrap();
@@ -103,7 +106,7 @@ fn a_byte_that_keeps_a_whole_extent_costs_that_extent_and_only_its_owner_can_sha
             .unwrap();
         pool.catalog(uid, CatalogChange::Reflink { source, version, name, bytes: 0..1 })
     };
-    assert!(matches!(link(7), Err(Error::PermissionDenied(_))));
+    assert!(matches!(link(7), Err(Error { kind: ErrorKind::PermissionDenied, .. })));
     link(1).unwrap();
     pool.catalog(1, snapshot("kept", "1")).unwrap();
     for name in ["1", "public"] {
@@ -116,7 +119,10 @@ fn a_byte_that_keeps_a_whole_extent_costs_that_extent_and_only_its_owner_can_sha
     let txn = pool.lock(0, &[update(array, 0..MIB)]);
     let extent = pool.extent(txn, MIB, 1, &[0, 1, 2]);
     let commit = Command::Commit(pool.record(txn, array, 0, &extent));
-    assert!(matches!(pool.apply(commit), Err(Error::NoSpace(_))));
+    assert!(matches!(
+        pool.apply(commit),
+        Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
 
     pool.catalog(1, CatalogChange::DeleteSnapshot { name: "kept".into(), unchanged_since: None })
         .unwrap();
@@ -136,7 +142,7 @@ fn a_reader_that_keeps_too_much_cannot_pile_up_versions_of_anothers_array() {
     let second = Pin { version: begin_as(&pool, 7, array, None).unwrap().version, ..pin };
     pool.write(array, 0..100 * MIB);
     pool.collect(&[pin, second]);
-    assert_eq!(begin_as(&pool, 7, array, None).unwrap_err().reason(), Some(Reason::OldVersions));
+    assert_eq!(begin_as(&pool, 7, array, None).unwrap_err().reason, Some(Reason::OldVersions));
     begin_as(&pool, 7, array, Some(pin.version)).unwrap();
     begin_as(&pool, 8, array, None).unwrap();
 
@@ -163,7 +169,7 @@ fn what_others_overwrite_during_a_batch_limits_only_further_batches() {
     assert_eq!(pool.status().users[&7].at_limit, []);
     begin_as(&pool, 7, array, None).unwrap();
     open_batch(&mut pool).unwrap();
-    assert_eq!(open_batch(&mut pool).unwrap_err().reason(), Some(Reason::OldVersions));
+    assert_eq!(open_batch(&mut pool).unwrap_err().reason, Some(Reason::OldVersions));
 }
 
 #[test]
@@ -181,11 +187,8 @@ fn a_reader_that_keeps_too_much_gets_no_more_where_the_owner_could_then_not_rewr
         let pin = Pin { array, version: pool.version(), uid: 7 };
         pool.write(array, 0..250 * MIB);
         pool.collect(if starts_with_batch { &[] } else { std::slice::from_ref(&pin) });
-        assert_eq!(
-            begin_as(&pool, 7, array, None).unwrap_err().reason(),
-            Some(Reason::OldVersions)
-        );
-        assert_eq!(open_batch(&mut pool).unwrap_err().reason(), Some(Reason::OldVersions));
+        assert_eq!(begin_as(&pool, 7, array, None).unwrap_err().reason, Some(Reason::OldVersions));
+        assert_eq!(open_batch(&mut pool).unwrap_err().reason, Some(Reason::OldVersions));
         begin_as(&pool, 7, array, Some(pin.version)).unwrap();
         begin_as(&pool, 8, array, None).unwrap();
         match batch {
@@ -206,8 +209,8 @@ fn nor_does_it_get_one_more_by_a_snapshot() {
     pool.write(array, 0..250 * MIB);
     pool.collect(&[pin]);
     let refusal = pool.catalog(7, snapshot("kept", "public")).unwrap_err();
-    assert_eq!(refusal.reason(), Some(Reason::OldVersions));
-    assert!(matches!(refusal.without_reason(), Error::NoSpace(_)));
+    assert_eq!(refusal.reason, Some(Reason::OldVersions));
+    assert!(matches!(refusal.kind, ErrorKind::NoSpace));
     pool.collect(&[]);
     pool.catalog(7, snapshot("kept", "public")).unwrap();
 }
@@ -245,9 +248,15 @@ fn snapshots_pass_a_quota_by_one_version_at_most_although_nothing_is_collected()
         };
         let answers = [0, 1, 2].map(sweep);
         assert_eq!(answers[..2], [Ok(Applied::Done), Ok(Applied::Done)]);
-        assert!(matches!(answers[2], Ok(Applied::AwaitsCollection(Error::NoSpace(_)))));
+        assert!(matches!(
+            answers[2],
+            Ok(Applied::AwaitsCollection(Error { kind: ErrorKind::NoSpace, reason: None, .. }))
+        ));
         pool.collect(&[]);
-        assert!(matches!(pool.catalog(1, snapshot("2", "a")), Err(Error::NoSpace(_))));
+        assert!(matches!(
+            pool.catalog(1, snapshot("2", "a")),
+            Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+        ));
     }
 }
 
@@ -264,12 +273,15 @@ fn an_append_waits_for_the_collection_of_an_old_version_that_strands_dead_bytes(
     let append = Command::Commit(pool.append_record(log, 10));
     let waits = pool.apply(append.clone());
     assert!(
-        matches!(waits, Ok(Applied::AwaitsCollection(Error::NoSpace(why))) if why.contains("quota"))
+        matches!(waits, Ok(Applied::AwaitsCollection(Error { kind: ErrorKind::NoSpace, reason: None, message: why, .. })) if why.contains("quota"))
     );
     // No collection frees what a reader keeps, so that is not waited for.
     pool.collect(&[pin]);
     let refused = Command::Commit(pool.append_record(log, 10));
-    assert!(matches!(pool.apply(refused), Err(Error::NoSpace(_))));
+    assert!(matches!(
+        pool.apply(refused),
+        Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
     pool.collect(&[]);
     assert!(matches!(pool.apply(append), Ok(Applied::Committed(_))));
 }
@@ -281,10 +293,16 @@ fn a_user_who_holds_little_goes_on_when_another_has_overfilled_the_directory() {
     (0..12).for_each(|at| _ = pool.catalog(7, create(&at.to_string(), MIB)).unwrap());
     limit_room(&mut pool, 32 * MIB);
     assert!(pool.directory.footprint_bytes() > 32 * MIB);
-    assert!(matches!(pool.catalog(7, create("more", 0)), Err(Error::NoSpace(_))));
+    assert!(matches!(
+        pool.catalog(7, create("more", 0)),
+        Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
     pool.write(mine, 0..10);
     pool.catalog(1, create("small", 100)).unwrap();
-    assert!(matches!(pool.catalog(1, create("large", MIB)), Err(Error::NoSpace(_))));
+    assert!(matches!(
+        pool.catalog(1, create("large", MIB)),
+        Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -411,7 +429,7 @@ impl Restorer {
 }
 
 fn is_over_quota<T>(result: Result<T>) -> bool {
-    matches!(result.map_err(Error::without_reason), Err(Error::NoSpace(why)) if why.contains("their quota"))
+    matches!(result, Err(Error { kind: ErrorKind::NoSpace, message: why, .. }) if why.contains("their quota"))
 }
 
 #[test]

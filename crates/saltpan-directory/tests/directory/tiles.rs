@@ -250,7 +250,10 @@ fn a_tile_that_reaches_beyond_its_lock_is_refused() {
     let txn = pool.lock(0, &[Declared { array, intent: Intent::Write(quarter(0, 0)) }]);
     let wider = Index(vec![Axis::ALL, Axis::range(0, 500), Axis::range(0, 501)]);
     let commit = pool.tile_record(txn, array, &wider, 0..2000, false);
-    assert!(matches!(pool.apply(Command::Commit(commit)), Err(Error::Refused(_))));
+    assert!(matches!(
+        pool.apply(Command::Commit(commit)),
+        Err(Error { kind: ErrorKind::Refused, reason: None, .. })
+    ));
 }
 
 #[test]
@@ -270,7 +273,7 @@ fn a_lost_tile_is_loud_until_it_is_overwritten_and_its_neighbours_stay_readable(
     write_on(&mut pool, quarter(0, 0), 3);
     write_on(&mut pool, quarter(0, 1), 0);
     (0..3).for_each(|node| pool.expire(node));
-    let lost = Error::RangeLost { array: "a".into(), bytes: 500..1000 };
+    let lost = Error::range_lost("a", 500..1000);
     assert_eq!(pool.begin(array, Index::default(), None).err(), Some(lost));
     assert!(pool.begin(array, quarter(0, 0), None).is_ok());
     assert_eq!(pool.status().lost_bytes, 500_000);
@@ -514,7 +517,11 @@ fn losses_that_are_too_many_to_look_through_are_not_blamed_on_the_ranges() {
     (0..3).for_each(|node| pool.expire(node));
     let unwritten = Index(vec![Axis::ALL, Axis::At(30_001)]);
     let begun = pool.begin(array, unwritten, None);
-    assert!(matches!(begun, Ok(_) | Err(Error::Unavailable(_))), "{:?}", begun.err());
+    assert!(
+        matches!(begun, Ok(_) | Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })),
+        "{:?}",
+        begun.err()
+    );
 }
 
 #[test]
@@ -528,8 +535,7 @@ fn bytes_among_very_many_lost_tiles_stay_readable() {
     let begun = pool.begin(array, Index(vec![Axis::ALL, Axis::At(30_001)]), None);
     assert!(begun.is_ok(), "bug DIR11: {:?}", begun.err());
     let lost = pool.begin(array, Index(vec![Axis::range(1, 3), Axis::range(29_999, 30_002)]), None);
-    let is_named =
-        matches!(&lost, Err(Error::RangeLost { bytes, .. }) if *bytes == (150_000..150_001));
+    let is_named = matches!(&lost, Err(Error { kind: ErrorKind::RangeLost(bytes), .. }) if *bytes == (150_000..150_001));
     assert!(is_named, "{:?}", lost.err());
 }
 
@@ -546,7 +552,7 @@ fn a_range_that_steps_over_very_many_lost_tiles_stays_readable() {
     assert!(begun.is_ok(), "bug DIR12: {:?}", begun.err());
     let last_is_lost = Axis::Slice { start: Some(1), stop: None, step: 119_997 };
     let lost = pool.begin(array, Index(vec![Axis::ALL, last_is_lost]), None).err();
-    assert_eq!(lost, Some(Error::RangeLost { array: "a".into(), bytes: 119_998..119_999 }));
+    assert_eq!(lost, Some(Error::range_lost("a", 119_998..119_999)));
 }
 
 const CROWDED_SHAPE: [u64; 3] = [2, 36, 36];

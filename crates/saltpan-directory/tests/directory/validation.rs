@@ -39,9 +39,15 @@ fn staged_writes_depend_on_the_arrays_that_were_only_locked() {
         Edit::SetAccess { name: "source".into(), owner: None, group: None, mode: Some(0o400) };
     for stages_itself in [false, true] {
         assert!(matches!(publish_after(stages_itself, |_| {}), Ok(Applied::Committed(_))));
-        assert!(matches!(publish_after(stages_itself, replace), Err(Error::Refused(_))));
+        assert!(matches!(
+            publish_after(stages_itself, replace),
+            Err(Error { kind: ErrorKind::Refused, reason: None, .. })
+        ));
         let closed = publish_after(stages_itself, |pool| _ = pool.edit(1, close.clone()).unwrap());
-        assert!(matches!(closed, Err(Error::PermissionDenied(_))), "{closed:?}");
+        assert!(
+            matches!(closed, Err(Error { kind: ErrorKind::PermissionDenied, .. })),
+            "{closed:?}"
+        );
         let replayed = publish_after(stages_itself, |pool| {
             pool.follow_format_8();
             replace(pool);
@@ -90,12 +96,15 @@ fn a_hidden_array_gets_no_name_while_some_of_it_is_lost() {
     assert!(publish(&pool).is_ok());
     pool.expire(5);
     assert!(
-        matches!(publish(&pool).map_err(Error::without_reason), Err(Error::Refused(why)) if why.contains("\"run/v\""))
+        matches!(publish(&pool), Err(Error { kind: ErrorKind::Refused, message: why, .. }) if why.contains("\"run/v\""))
     );
 
     let mut returning = pool.clone();
     returning.must(returning.join_command(5));
-    assert!(matches!(publish(&returning), Err(Error::Unavailable(_))));
+    assert!(matches!(
+        publish(&returning),
+        Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+    ));
 
     let mut replayed = pool.clone();
     replayed.follow_format_8();
@@ -124,7 +133,10 @@ fn ask(pool: &mut Pool, batch: TxnId, range: Declared) -> TxnId {
 }
 
 fn is_deadlocked(pool: &Pool, txn: TxnId) -> bool {
-    matches!(pool.directory.query(&Query::Granted { txn }), Err(Error::Deadlock(_)))
+    matches!(
+        pool.directory.query(&Query::Granted { txn }),
+        Err(Error { kind: ErrorKind::Deadlock, .. })
+    )
 }
 
 #[test]

@@ -8,7 +8,7 @@ use crate::pool::*;
 /// `None` if the directory says that it has forgotten.
 fn has_changed(pool: &Pool, array: ArrayId, index: Index, since: Version) -> Option<bool> {
     match pool.directory.query(&Query::Changed { user: user(1), array, index, since }) {
-        Err(error) if error.reason() == Some(Reason::Forgotten) => None,
+        Err(error) if error.reason == Some(Reason::Forgotten) => None,
         answer => Some(matches!(answer.expect("the array exists"), Answer::Changed(_))),
     }
 }
@@ -75,7 +75,7 @@ fn a_wait_from_a_commit_that_a_rebuild_lacks_is_not_told_that_nothing_has_change
     pool.rebuild(certain);
     let ask = |since| {
         let query = Query::Changed { user: user(0), array, index: Index::default(), since };
-        pool.directory.query(&query).map_err(|error| error.reason())
+        pool.directory.query(&query).map_err(|error| error.reason)
     };
     assert_eq!([kept, lost].map(ask), [Ok(Answer::Pending), Err(Some(Reason::Forgotten))]);
 }

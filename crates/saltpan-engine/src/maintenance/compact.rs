@@ -57,7 +57,7 @@ pub(super) async fn compact(
     let mut buffer = ExtentBuffer::new(limits, Compressor::new(Grain::default()));
     for block in pack(node, &runs, len).await?.chunks(BLOCK_BYTES as usize) {
         if buffer.append(block).count() < block.len() {
-            return Err(Error::Unavailable("the window does not fit one extent".into()));
+            return Err(Error::unavailable("the window does not fit one extent"));
         }
         tokio::task::yield_now().await;
     }
@@ -271,7 +271,7 @@ async fn pack(node: &Arc<Node>, runs: &[Run], len: u64) -> Result<Buffer> {
     while let Some((fetched, read)) = fetches.next().await {
         let fetched =
             fetched.and_then(|span| span.into_bytes().ok_or_else(FetchError::undecodable));
-        let span = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+        let span = fetched.map_err(|error| Error::unavailable(format!("{error:?}")))?;
         for &(from, len, to) in &read.runs {
             packed[to..][..len as usize].copy_from_slice(&span[from as usize..][..len as usize]);
         }

@@ -50,7 +50,7 @@ pub(crate) async fn check(node: &Node, drained: NodeId) -> Result<()> {
         ids = ids.get(found.len()..).unwrap_or_default();
         for series in found.into_iter().flatten() {
             if !series.extents().all(|extent| plan.place(&extent)) {
-                return Err(Error::NoSpace(format!(
+                return Err(Error::no_space(format!(
                     "draining node {drained} would leave other nodes over {MAX_DRAIN_FILL_PERCENT}% \
                      full, since fewer nodes need more flash for the same data; add a node or delete \
                      arrays first"

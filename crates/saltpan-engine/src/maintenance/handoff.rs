@@ -67,12 +67,12 @@ async fn copy(node: &Node, shard: ShardKey, takers: &mut Vec<NodeId>) -> Result<
     let len = match node.store.verify(shard).await.map_err(Failure::from) {
         Ok(len) => len,
         Err(Failure::Absent) => return Ok(()),
-        Err(_) => return Err(Error::Unavailable("this node's flash fails".into())),
+        Err(_) => return Err(Error::unavailable("this node's flash fails")),
     };
     let mut copies = 0;
     while copies < COPIES {
         let Some(&taker) = takers.get(copies) else {
-            return Err(Error::Unavailable("too few nodes can take a copy".into()));
+            return Err(Error::unavailable("too few nodes can take a copy"));
         };
         match peer::hand_over(node, taker, shard, len).await {
             Ok(()) => copies += 1,

@@ -146,7 +146,7 @@ impl Mover<'_> {
         if layout == Some(extent.layout) && placed.is_full() {
             return Ok(placed);
         } else if layout == Some(extent.layout) && !protector.can_fill(&placed) {
-            return Err(Error::Unavailable("too few nodes can take its shards".into()));
+            return Err(Error::unavailable("too few nodes can take its shards"));
         } else if layout.is_none_or(|layout| layout == extent.layout) && !placed.is_full() {
             protector.forward(&mut placed, extent).await;
             if !placed.is_full() {
@@ -164,7 +164,7 @@ impl Mover<'_> {
         let contents = if fits {
             let charge = (protector.payer, protector.protection);
             let fetched = fetch_whole(KEEP_TRYING_FOR, node, &location, true, charge).await;
-            whole = fetched.map_err(|error| Error::Unavailable(format!("{error:?}")))?;
+            whole = fetched.map_err(|error| Error::unavailable(format!("{error:?}")))?;
             Contents::InMemory(&whole.0)
         } else {
             Contents::OnHolders(node, &location)

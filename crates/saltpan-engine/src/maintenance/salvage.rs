@@ -144,5 +144,5 @@ async fn hand_over(node: &Node, extent: &Extent, key: ShardKey) -> Result<()> {
             return Ok(());
         }
     }
-    Err(Error::Unavailable("no node in service can take the shard".into()))
+    Err(Error::unavailable("no node in service can take the shard"))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::directory::Task;
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, ErrorKind, Result};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tracing::debug;
@@ -116,7 +116,9 @@ async fn run_patiently(node: &Arc<Node>, task: Task, state: &Mutex<State>) -> Re
         let may_wait = || state.lock().running == 1 && node.roster.expects_room(node.host.now());
         for _ in 0..RETRIES {
             match run(node, task.clone(), true).await {
-                Err(Error::NoSpace(_)) if may_wait() => sleep(RETRY_AFTER).await,
+                Err(Error { kind: ErrorKind::NoSpace, reason: None, .. }) if may_wait() => {
+                    sleep(RETRY_AFTER).await
+                }
                 result => return result,
             }
         }

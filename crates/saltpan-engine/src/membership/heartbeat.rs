@@ -61,7 +61,7 @@ async fn retry<T, F: Future<Output = Result<T>>>(attempt: impl Fn() -> F) -> T {
 /// A request names the history that its node had when it was made. If the node has since gone over to the
 /// pool's, no leader takes it, so it must be made anew and not wait for its turn.
 async fn join_in_time(node: &Node) -> Result<Incarnation> {
-    let late = |_| Err(Error::Unavailable("the directory has not answered".into()));
+    let late = |_| Err(Error::unavailable("the directory has not answered"));
     timeout(DIRECTORY_TIMEOUT, join(node)).await.unwrap_or_else(late)
 }
 

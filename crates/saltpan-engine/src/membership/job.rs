@@ -89,7 +89,9 @@ impl Job {
         (uid, owner): (u32, LockOwner),
     ) -> Result<Self> {
         if !node.lease.adopted_batches.lock().insert(id) {
-            return Err(Error::AlreadyExists(format!("another program has taken over batch {id}")));
+            return Err(Error::already_exists(format!(
+                "another program has taken over batch {id}"
+            )));
         }
         node.ids.adopt(id, uid);
         node.lease.open_writers.fetch_add(1, Ordering::Relaxed);
@@ -248,24 +250,24 @@ async fn wait_for_aborts(node: &Node, uid: u32) -> Result<()> {
                 Some(Backlog::Closing) => backoff.wait().await,
                 Some(Backlog::Outcomes) => {
                     node.refusals.note(uid, Limit::Aborts, &Counter::default(), node.host.now());
-                    return Err(Error::NoSpace(Limit::Aborts.reached_by(uid)));
+                    return Err(Error::no_space(Limit::Aborts.reached_by(uid)));
                 }
             }
         }
     };
     node.control.wait_for(closed, IN_ITS_TURN).await.unwrap_or_else(|| {
         let why = format!("user {uid}'s last aborts have not reached the directory yet");
-        Err(Error::Unavailable(format!("{why}; see `saltpan status`")))
+        Err(Error::unavailable(format!("{why}; see `saltpan status`")))
     })
 }
 
 async fn why_not_in_service(node: &Node) -> Error {
     if let Some(problem) = super::dial_back::problem(node) {
-        return Error::Unavailable(problem);
+        return Error::unavailable(problem);
     }
     let asked = node.control.ask(Query::Membership, Freshness::Newest, Duration::from_millis(500));
     asked.await.err().unwrap_or_else(|| {
-        Error::Unavailable(format!(
+        Error::unavailable(format!(
             "node {} is still joining the pool; try again",
             node.config.node
         ))

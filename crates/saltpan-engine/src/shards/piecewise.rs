@@ -28,7 +28,7 @@ pub(super) async fn make_shard(
     let (reader, data) = (Reader { node, location, extent, route }, usize::from(layout.data));
     let shard_bytes = layout.shard_bytes(extent.stored_len());
     if shard_bytes > node.config.most_shard_bytes() {
-        return Err(Error::Unavailable("this node has too little memory for the shard".into()));
+        return Err(Error::unavailable("this node has too little memory for the shard"));
     }
     let room = node.outbox.reserve(Payer::Repair, shard_bytes).await;
     let mut shard = Buffer::new(shard_bytes as usize);
@@ -75,7 +75,7 @@ pub(super) async fn send_copy(
 async fn read_padded(reader: &Reader<'_>, bytes: Range<u64>) -> Result<Bytes> {
     let end = reader.extent.stored_len();
     let parts = reader.read(bytes.start.min(end)..bytes.end.min(end)).await;
-    let parts = parts.map_err(|why| Error::Unavailable(format!("a read failed: {why:?}")))?;
+    let parts = parts.map_err(|why| Error::unavailable(format!("a read failed: {why:?}")))?;
     let mut padded = Buffer::new((bytes.end - bytes.start) as usize);
     let mut rest = &mut padded[..];
     parts.iter().for_each(|part| rest.put_slice(part));

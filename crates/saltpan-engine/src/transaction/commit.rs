@@ -12,8 +12,8 @@ use saltpan_proto::directory::{
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{
-    ArrayId, Committed, Error, Incarnation, Intent, MAX_COMMIT_PIECES, NodeId, Outcome, Reason,
-    Result, Revision, Series, Source, TxnId, Version,
+    ArrayId, Committed, Error, ErrorKind, Incarnation, Intent, MAX_COMMIT_PIECES, NodeId, Outcome,
+    Reason, Result, Revision, Series, Source, TxnId, Version,
 };
 use saltpan_runtime::{Caller, Counter};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -48,7 +48,7 @@ pub(super) async fn commit(
         abort(txn).await;
         return Err(error);
     } else if !txn.outgoing.end() {
-        return Err(Error::BadValue("the transaction has already ended".into()));
+        return Err(Error::bad_value("the transaction has already ended"));
     }
     let Some(job) = &txn.job else {
         return Ok(Committed { version: txn.version, appended_at: Vec::new() });
@@ -69,11 +69,8 @@ pub(super) async fn commit(
     let stop_at = deadline - LAST_WORD.min(within / 2);
     let work = txn.hasten(stop_at, protect_and_publish(txn, job, &mut held, stop_at));
     let published = timeout_at(stop_at, work).await;
-    let too_slow = || {
-        Error::Refused(
-            "it could not be saved in time; see `saltpan status`, and run it again".into(),
-        )
-    };
+    let too_slow =
+        || Error::refused("it could not be saved in time; see `saltpan status`, and run it again");
     let why_late = || txn.outgoing.failure().or_else(|| txn.outgoing.lack_of_room());
     let committed = match published.unwrap_or_else(|_| Err(why_late().unwrap_or_else(too_slow))) {
         Ok(committed) => committed,
@@ -102,7 +99,7 @@ fn check_revision(txn: &Transaction, revision: &Revision) -> Result<()> {
     if txn.job.is_none() || txn.is_lock_deferred() || matches!(txn.role, Role::Part(..)) {
         let problem =
             "only a batch, or a writer that holds its locks and is no part, takes a revision";
-        return Err(Error::BadValue(problem.into()));
+        return Err(Error::bad_value(problem));
     }
     revision.check()
 }
@@ -164,7 +161,9 @@ fn pin_what_landed(txn: &Transaction, low_watermark: LowWatermark) {
         let arrays = match last_word.ok()? {
             Ok(Applied::Outcome(Outcome::Refused)) => staged.iter().copied().collect(),
             Ok(Applied::Outcome(Outcome::Committed)) => written.iter().copied().collect(),
-            Err(Error::NotFound(_)) => written.union(&staged).copied().collect(),
+            Err(Error { kind: ErrorKind::NotFound, reason: None, .. }) => {
+                written.union(&staged).copied().collect()
+            }
             _ => return None,
         };
         match node.ask(Query::Landed { txn: id, arrays, since }).await {
@@ -261,9 +260,8 @@ async fn has_any_ended(node: &Node, incarnations: &[(NodeId, Incarnation)]) -> b
 
 async fn protect(txn: &Transaction, job: &Job, held: &mut Held<'_>) -> Result<()> {
     if job.has_surrendered() {
-        return Err(Error::Refused(
-            "its node could not reach the bytes that it read, and let its locks go; run it again"
-                .into(),
+        return Err(Error::refused(
+            "its node could not reach the bytes that it read, and let its locks go; run it again",
         ));
     }
     let finish = async {
@@ -296,8 +294,8 @@ async fn protect_and_publish(
     let (mut unsent, mut staged_records) = (VecDeque::new(), 0);
     loop {
         if job.has_lapsed() && !Bug::NoFencing.is_planted() {
-            return Err(Error::Refused(
-                "its node was out of touch with the pool for too long, and lost its locks".into(),
+            return Err(Error::refused(
+                "its node was out of touch with the pool for too long, and lost its locks",
             ));
         }
         if unsent.is_empty() {
@@ -386,7 +384,7 @@ async fn protect_and_publish(
             }
             Ok(Ok(other)) => return Err(unexpected(other)),
             Ok(Err(error)) => return Err(error),
-            Err(silence) => return Err(Error::Refused(silence.why)),
+            Err(silence) => return Err(Error::refused(silence.why)),
         }
     }
 }
@@ -418,9 +416,7 @@ async fn unpack(txn: &Transaction, held: &mut Held<'_>) -> Result<bool> {
 async fn add_spares(txn: &Transaction) -> Result<()> {
     refresh_membership(&txn.node).await?;
     if !txn.outgoing.extents().iter().any(|extent| extent.lacks_spares()) {
-        return Err(Error::Refused(
-            "the pool's nodes changed while it was open; run it again".into(),
-        ));
+        return Err(Error::refused("the pool's nodes changed while it was open; run it again"));
     }
     txn.node.count("commits_topped_up", 1);
     txn.outgoing.repair(&|_, _| false).await
@@ -435,10 +431,9 @@ async fn wait_for_room(txn: &Transaction, answer: Applied, stop_at: Instant) -> 
         }
         let (node, unknown) = (&txn.node, Counter::default());
         node.refusals.note(txn.user.uid, Limit::DirectoryMemory, &unknown, node.host.now());
-        return Err(Error::NoSpace(
+        return Err(Error::no_space(
             "this owner's arrays are in more pieces than the directory has memory for; write \
-             longer runs, delete arrays or snapshots, or give every node more memory"
-                .into(),
+             longer runs, delete arrays or snapshots, or give every node more memory",
         ));
     }
     sleep(CROWDED_PAUSE).await;
@@ -456,9 +451,9 @@ async fn give_up(
 ) -> Result<Committed> {
     txn.node.count("commits_failed", 1);
     let refusal = match error {
-        Error::Unavailable(why)
-        | Error::NotFound(why)
-        | Error::Because { reason: Reason::NoBatch, message: why, .. } => Error::Refused(why),
+        Error { kind: ErrorKind::Unavailable, reason: None, message: why, .. }
+        | Error { kind: ErrorKind::NotFound, reason: None, message: why, .. }
+        | Error { reason: Some(Reason::NoBatch), message: why, .. } => Error::refused(why),
         error => error,
     };
     let left = || deadline.saturating_duration_since(Instant::now());
@@ -478,16 +473,16 @@ async fn give_up(
         // Sending a record that has landed again only fetches its result.
         Ok(Ok(Applied::Outcome(Outcome::Committed))) => {
             let mut commands = commands(txn, held)?;
-            let last = commands.pop().ok_or(Error::OutcomeUnknown(txn.id))?;
+            let last = commands.pop().ok_or(Error::outcome_unknown(txn.id))?;
             match submit(last).await {
                 Ok(Ok(Applied::Committed(committed))) if !commands.is_empty() => {
                     with_own_appends(txn, committed)
                 }
                 Ok(Ok(Applied::Committed(committed))) => Ok(committed),
-                _ => Err(Error::OutcomeUnknown(txn.id)),
+                _ => Err(Error::outcome_unknown(txn.id)),
             }
         }
-        _ => Err(Error::OutcomeUnknown(txn.id)),
+        _ => Err(Error::outcome_unknown(txn.id)),
     }
 }
 
@@ -534,7 +529,7 @@ fn with_own_appends(txn: &Transaction, committed: Committed) -> Result<Committed
         _ => None,
     });
     let appended_at = place_appends(&appends.collect::<Vec<_>>(), &committed.appended_at);
-    Ok(Committed { appended_at: appended_at.ok_or(Error::OutcomeUnknown(txn.id))?, ..committed })
+    Ok(Committed { appended_at: appended_at.ok_or(Error::outcome_unknown(txn.id))?, ..committed })
 }
 
 fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
@@ -542,7 +537,7 @@ fn record(txn: &Transaction, mut pieces_left: usize) -> Result<Commit> {
     let extents = extents.map(|extent| extent.home().0);
     let extents: BTreeMap<_, _> = extents.map(|extent| (extent.id(), extent)).collect();
     let placed: Option<Vec<_>> = extents.values().map(|extent| extent.placed()).collect();
-    let placed = placed.ok_or_else(|| Error::Refused("a write was cut short".into()))?;
+    let placed = placed.ok_or_else(|| Error::refused("a write was cut short"))?;
     let incarnations = incarnations_of(&placed);
     let extents: Vec<_> = placed.into_iter().map(|placed| placed.extent).collect();
     let series = extents.chunk_by(|a, b| a.id.series() == b.id.series()).map(Series::of);

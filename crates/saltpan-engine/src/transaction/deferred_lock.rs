@@ -31,6 +31,6 @@ pub(super) async fn await_grant(node: &Node, txn: TxnId, uid: u32) -> Result<()>
         while ask().await? == Answer::Pending {}
         Ok(())
     };
-    let is_held = |_| Error::Refused("another transaction holds its lock; run it again".into());
+    let is_held = |_| Error::refused("another transaction holds its lock; run it again");
     timeout(MAX_QUEUED, granted).await.map_err(is_held)?
 }

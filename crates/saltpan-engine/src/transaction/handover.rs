@@ -230,7 +230,7 @@ impl Transaction {
         if self.job.is_some() && !self.outgoing.is_committing() && !self.outgoing.has_committed() {
             let node = self.node.config.node;
             self.outgoing
-                .doom(Error::Unavailable(format!("this program's node, {node}, is stopping")));
+                .doom(Error::unavailable(format!("this program's node, {node}, is stopping")));
         }
     }
 }
@@ -276,7 +276,7 @@ impl SavedTxn {
                 }
                 _ => {
                     let problem = "they had reached no flash when this program's node stopped";
-                    let saved = saved.cloned().ok_or_else(|| Error::Unavailable(problem.into()));
+                    let saved = saved.cloned().ok_or_else(|| Error::unavailable(problem));
                     OpenExtent::finished(&sent, saved)
                 }
             };
@@ -301,7 +301,7 @@ impl SavedTxn {
                     outgoing.note_family(Family::of(range));
                     if has_forgotten {
                         let problem = "this node's flash had no room for its writes";
-                        outgoing.fail(Error::NoSpace(problem.into()));
+                        outgoing.fail(Error::no_space(problem));
                     }
                     outgoing
                 }

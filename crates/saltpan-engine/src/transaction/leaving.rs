@@ -12,7 +12,7 @@ pub(crate) async fn check_not_leaving(node: &Node, uid: u32, pid: u32) -> Result
         || node.roster.membership().turns_writer_away(id, || is_leaving_rank(node, uid, pid));
     if as_last_heard() && (refresh_membership(node).await.is_err() || as_last_heard()) {
         let why = format!("node {id} is being drained; run the program on another node");
-        return Err(Error::Unavailable(why));
+        return Err(Error::unavailable(why));
     }
     Ok(())
 }

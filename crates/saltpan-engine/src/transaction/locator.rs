@@ -29,7 +29,7 @@ impl Locator {
             self.locations.insert(location.id(), location.clone());
             Some((location, cached.series.bytes_of(number)))
         });
-        found.ok_or_else(|| Error::Unavailable(COLLECTED.into()))
+        found.ok_or_else(|| Error::unavailable(COLLECTED))
     }
 
     /// Adds a tile to `parts`, cut where its extents end.

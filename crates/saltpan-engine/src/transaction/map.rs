@@ -255,7 +255,7 @@ impl ArrayMap {
             for series in answers {
                 match (asked.next(), series.map(|series| cache.insert(series, host.now()))) {
                     (Some(id), Some(cached)) => drop(locator.series.insert(id, cached)),
-                    (Some(_), None) => return Err(Error::Unavailable(COLLECTED.into())),
+                    (Some(_), None) => return Err(Error::unavailable(COLLECTED)),
                     (None, _) => {}
                 }
             }

@@ -27,10 +27,7 @@ pub(super) async fn secure(node: &Node, mut pins: Pinned) -> Result<Option<Pinne
         node.submit(Command::Barrier).await
     };
     let why = "the pool's leader does not answer; see `saltpan status`";
-    node.control
-        .wait_for(reported, IN_ITS_TURN)
-        .await
-        .ok_or_else(|| Error::Unavailable(why.into()))??;
+    node.control.wait_for(reported, IN_ITS_TURN).await.ok_or_else(|| Error::unavailable(why))??;
     pins.mark_secured();
     Ok(Some(pins))
 }

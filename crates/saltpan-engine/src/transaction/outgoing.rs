@@ -195,7 +195,7 @@ impl Outgoing {
         let is_doubtful = extent.lies_on_any(&waited_for)
             && placed.extent.spares(|id| is_there(id) && !waited_for.contains(&id)) < 0;
         if is_doubtful && *wasted.lock() >= ASK_AGAIN_FOR {
-            return Err((Error::Unavailable("the nodes that hold it do not answer".into()), true));
+            return Err((Error::unavailable("the nodes that hold it do not answer"), true));
         }
         let patience = if is_doubtful { Duration::ZERO } else { KEEP_TRYING_FOR };
         let began = Instant::now();

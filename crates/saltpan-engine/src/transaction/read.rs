@@ -7,7 +7,9 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{BLOCK_BYTES, Error, FRAME_BYTES, Grid, Result, Selection, SeriesId};
+use saltpan_proto::{
+    BLOCK_BYTES, Error, ErrorKind, FRAME_BYTES, Grid, Result, Selection, SeriesId,
+};
 use saltpan_runtime::Buffer;
 
 use super::Layer;
@@ -69,7 +71,9 @@ pub(super) async fn carry_out(
 pub(super) async fn read(node: &Arc<Node>, plan: &Plan, route: &Route<'_>) -> Result<Encoded> {
     match read_layers(node, plan, route).await {
         // What is lost may lie under an upper layer.
-        Err(Error::RangeLost { .. }) if plan.tiles.iter().any(|part| part.layer > Layer::Map) => {
+        Err(Error { kind: ErrorKind::RangeLost(_), .. })
+            if plan.tiles.iter().any(|part| part.layer > Layer::Map) =>
+        {
             Box::pin(async { read_layers(node, &plan.without_hidden().await, route).await }).await
         }
         read => read,
@@ -335,14 +339,14 @@ fn explain(plan: &Plan, window: &PartRead, error: FetchError) -> Error {
         FetchError::Lost(lost) => {
             let back = |offset: u64| offset.wrapping_add_signed(-window.part.shift);
             let lost = back(lost.start)..back(lost.end);
-            Error::RangeLost {
+            Error::range_lost(
                 array,
-                bytes: if window.part.strided { lost } else { selection.span_of(lost) },
-            }
+                if window.part.strided { lost } else { selection.span_of(lost) },
+            )
         }
         FetchError::Unavailable(why) => {
             let bytes = selection.span_of(window.packed.clone());
-            Error::Unavailable(format!("bytes {bytes:?} of array {array:?} cannot be read: {why}"))
+            Error::unavailable(format!("bytes {bytes:?} of array {array:?} cannot be read: {why}"))
         }
     }
 }
@@ -358,11 +362,9 @@ fn explain_tile(plan: &Plan, window: &TileWindow, error: FetchError) -> Error {
     };
     let first = first_within(&window.bytes).unwrap_or_default();
     match error {
-        FetchError::Lost(lost) => {
-            Error::RangeLost { array, bytes: first_within(&lost).unwrap_or(first) }
-        }
+        FetchError::Lost(lost) => Error::range_lost(array, first_within(&lost).unwrap_or(first)),
         FetchError::Unavailable(why) => {
-            Error::Unavailable(format!("bytes {first:?} of array {array:?} cannot be read: {why}"))
+            Error::unavailable(format!("bytes {first:?} of array {array:?} cannot be read: {why}"))
         }
     }
 }

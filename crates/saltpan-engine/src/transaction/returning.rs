@@ -112,7 +112,7 @@ pub(crate) async fn check_same_history(node: &Node, from: TxnId) -> Result<()> {
     node.lease.ready().await;
     node.lease.claims.notify_one();
     if node.control.last_rebuild().is_some_and(|(first, _)| from.incarnation < first) {
-        return Err(Error::Unavailable("the directory has been rebuilt since; begin again".into()));
+        return Err(Error::unavailable("the directory has been rebuilt since; begin again"));
     }
     Ok(())
 }

@@ -451,7 +451,7 @@ impl WriteSet {
                 }
             }
             let fits = pieces.len() + tiles.len() <= most;
-            if fits { Ok(()) } else { Err(Error::BadValue(TOO_MANY_PIECES.into())) }
+            if fits { Ok(()) } else { Err(Error::bad_value(TOO_MANY_PIECES)) }
         };
         let piece_of = |(packed, written): (&Range<u64>, &Written)| {
             let source = match written {
@@ -491,7 +491,7 @@ impl WriteSet {
 }
 
 fn too_many_zeros(array: &str) -> Error {
-    Error::Refused(format!(
+    Error::refused(format!(
         "it writes over 128 TiB of zeros to {array:?}, which has another fill value; declare less"
     ))
 }

@@ -112,7 +112,7 @@ impl WriteState {
         let state = self.state.lock();
         match &state.failure {
             Some(error) => Err(error.clone()),
-            None if state.ended => Err(Error::BadValue("the transaction has ended".into())),
+            None if state.ended => Err(Error::bad_value("the transaction has ended")),
             None => Ok(()),
         }
     }

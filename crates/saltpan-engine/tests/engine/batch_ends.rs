@@ -6,7 +6,7 @@ use futures::future::join_all;
 use saltpan_consensus::on_behalf_of;
 use saltpan_engine::{BeginRequest, Engine, Transaction};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{Axis, Declared, Error, Index, Intent, TxnId};
+use saltpan_proto::{Axis, Declared, Error, ErrorKind, Index, Intent, TxnId};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -57,7 +57,7 @@ fn a_batch_is_refused_if_the_append_of_a_missed_row_is_on_its_way_as_it_ends() {
             assert_eq!(engines[0].array(&name).await.unwrap().spec.rows(), 3, "at {lead_ms} ms");
             match ended {
                 Ok(()) => assert!(!is_appended, "at {lead_ms} ms"),
-                Err(Error::BadValue(_)) => refused += 1,
+                Err(Error { kind: ErrorKind::BadValue, reason: None, .. }) => refused += 1,
                 Err(other) => panic!("at {lead_ms} ms: {other}"),
             }
         }

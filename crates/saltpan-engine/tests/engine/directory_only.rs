@@ -1,7 +1,7 @@
 //! Voters that hold no shards and run no programs.
 
 use saltpan_engine::Config;
-use saltpan_proto::{Error, Intent};
+use saltpan_proto::{Error, ErrorKind, Intent};
 use saltpan_runtime::fake::World;
 
 use crate::pool::{Node, Pool, begin};
@@ -26,7 +26,7 @@ fn directory_only_nodes_take_every_vote_and_no_shard_through_losses_of_both_kind
             assert!(voters.len() == 5 && voters[0] >= STORING, "{voters:?}");
             fill(&nodes[..STORING]).await;
             let refused = begin(&nodes[STORING].engine, Intent::Read, 0..1).await;
-            assert!(matches!(refused, Err(Error::BadValue(_))));
+            assert!(matches!(refused, Err(Error { kind: ErrorKind::BadValue, reason: None, .. })));
 
             let leader = with_role(&nodes, |it| it.leader)[0];
             [1, 2, leader].iter().for_each(|&node| nodes[node].host.kill());

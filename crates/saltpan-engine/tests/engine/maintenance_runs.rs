@@ -16,7 +16,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use saltpan_engine::{Config, Engine, Transaction};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Intent, NodeId, Result, User};
+use saltpan_proto::{Error, ErrorKind, Intent, NodeId, Result, User};
 use saltpan_runtime::fake::{SeededRng, World};
 use tokio::time::{Instant, sleep};
 
@@ -201,12 +201,13 @@ impl Run {
     ) -> Result<()> {
         let was_excused = self.is_excused(node);
         let Some((result, took)) = node.host.run(write).await else {
-            return Err(Error::Unavailable("its node has stopped".into()));
+            return Err(Error::unavailable("its node has stopped"));
         };
         let id = node.engine.node();
         assert!(took <= COMMIT_WITHIN, "a commit on node {id} stalled for {took:?}: {result:?}");
         let may_fail = was_excused || self.is_excused(node);
-        let is_right = may_fail || matches!(result, Ok(()) | Err(Error::NoSpace(_)));
+        let is_right = may_fail
+            || matches!(result, Ok(()) | Err(Error { kind: ErrorKind::NoSpace, reason: None, .. }));
         assert!(is_right, "a write on node {id} gave {result:?}, {}", self.fullness());
         result
     }
@@ -225,7 +226,8 @@ impl Run {
             while !is_done.get() {
                 let node = self.any();
                 let written = self.judge(&node, write_note(node.engine.clone(), number)).await;
-                let lacks_room = matches!(written, Err(Error::NoSpace(_)));
+                let lacks_room =
+                    matches!(written, Err(Error { kind: ErrorKind::NoSpace, reason: None, .. }));
                 assert!(!lacks_room, "a small write gave {written:?}, {}", self.fullness());
                 sleep(self.rng.millis(0..1500)).await;
             }
@@ -289,7 +291,14 @@ impl Run {
         println!("node {number} is drained: {drain:?}");
         if let Err(error) = drain {
             self.drained.set(None);
-            return assert!(matches!(error, Error::NoSpace(_) | Error::BadValue(_)), "{error}");
+            return assert!(
+                matches!(
+                    error,
+                    Error { kind: ErrorKind::NoSpace, reason: None, .. }
+                        | Error { kind: ErrorKind::BadValue, reason: None, .. }
+                ),
+                "{error}"
+            );
         }
         let is_drained = async || match self.any().engine.status().await.nodes[number].state {
             NodeState::Drained => Ok(()),
@@ -384,7 +393,10 @@ impl Run {
         let reading =
             async move { read(&begin(&engine, Intent::Read, bytes_of(slab)).await?).await };
         let bytes = node.host.run(reading).await.ok_or("its node has stopped")?;
-        assert!(!matches!(bytes, Err(Error::RangeLost { .. })), "slab {slab} is lost");
+        assert!(
+            !matches!(bytes, Err(Error { kind: ErrorKind::RangeLost(_), .. })),
+            "slab {slab} is lost"
+        );
         let bytes = bytes.map_err(|error| error.to_string())?;
         let is_right = self.writes.borrow()[slab].iter().any(|&it| contents(it) == bytes);
         assert!(is_right, "slab {slab} is wrong");

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use saltpan_consensus::on_behalf_of;
 use saltpan_engine::{BeginRequest, Config};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{Axis, Declared, Error, Index, Intent, Result};
+use saltpan_proto::{Axis, Declared, Error, ErrorKind, Index, Intent, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -56,7 +56,10 @@ fn begins_that_have_waited_long_fail_once_the_directory_has_no_quorum() {
             Instant::now()
         };
         let (begun, killed_at) = futures::join!(begin_all(&pool, &nodes[3..]), kill);
-        assert!(matches!(begun[RANKS - 1], Err(Error::Unavailable(_))));
+        assert!(matches!(
+            begun[RANKS - 1],
+            Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+        ));
         assert!(killed_at.elapsed() < Duration::from_secs(20));
     });
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use saltpan_consensus::Freshness;
 use saltpan_engine::{BeginRequest, Config, Engine, Transaction};
 use saltpan_proto::directory::{Answer, LockOwner, Query};
-use saltpan_proto::{ArraySpec, Axis, CatalogChange, Declared, Error, Index, Intent};
+use saltpan_proto::{ArraySpec, Axis, CatalogChange, Declared, Error, ErrorKind, Index, Intent};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -57,7 +57,10 @@ fn a_read_of_own_writes_that_their_holders_have_dropped_fails_at_once() {
             }
         }
         let started = Instant::now();
-        assert!(matches!(read(&txn).await, Err(Error::Unavailable(_))));
+        assert!(matches!(
+            read(&txn).await,
+            Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+        ));
         assert!(started.elapsed() < Duration::from_secs(1));
     });
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use saltpan_engine::{Config, Engine, Transaction};
-use saltpan_proto::{ArraySpec, CatalogChange, Error, Intent};
+use saltpan_proto::{ArraySpec, CatalogChange, Error, ErrorKind, Intent};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -102,7 +102,10 @@ fn a_quota_refuses_only_the_ranks_that_it_has_no_room_for() {
         let txns = write_all(engine, RANKS).await;
         let ended = join_all(txns.iter().map(|txn| txn.commit(WITHIN))).await;
         assert_eq!(ended.iter().flatten().count(), 10);
-        assert!(ended.iter().all(|it| matches!(it, Ok(_) | Err(Error::NoSpace(_)))));
+        assert!(ended.iter().all(|it| matches!(
+            it,
+            Ok(_) | Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+        )));
         check(&nodes[1].engine, &txns, |rank| ended[rank].is_ok()).await;
         drop(txns);
         sleep(Duration::from_secs(600)).await;

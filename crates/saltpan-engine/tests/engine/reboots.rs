@@ -7,7 +7,7 @@ use futures::future::join_all;
 use saltpan_engine::Config;
 use saltpan_proto::directory::REBOOT_GRACE;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{Error, ExtentId, Intent, NodeId, Result};
+use saltpan_proto::{Error, ErrorKind, ExtentId, Intent, NodeId, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
@@ -132,10 +132,16 @@ fn a_bad_hold_changes_nothing() {
     World::run(0, async |world| {
         let (_pool, nodes) = Pool::found(world, 3, |it| it).await;
         let (engine, known) = (&nodes[0].engine, || vec![NodeId(1)]);
-        assert!(matches!(engine.hold(&user(), known(), 9).await, Err(Error::PermissionDenied(_))));
-        assert!(matches!(engine.hold(&operator(), known(), !0).await, Err(Error::BadValue(_))));
+        assert!(matches!(
+            engine.hold(&user(), known(), 9).await,
+            Err(Error { kind: ErrorKind::PermissionDenied, .. })
+        ));
+        assert!(matches!(
+            engine.hold(&operator(), known(), !0).await,
+            Err(Error { kind: ErrorKind::BadValue, reason: None, .. })
+        ));
         let unknown = engine.hold(&operator(), vec![NodeId(1), NodeId(3)], 9).await;
-        assert!(matches!(unknown, Err(Error::NotFound(_))));
+        assert!(matches!(unknown, Err(Error { kind: ErrorKind::NotFound, reason: None, .. })));
         assert!(status(&nodes[0]).await.holds.is_empty());
     });
 }
@@ -200,7 +206,10 @@ fn a_starting_pool_gives_its_nodes_up_after_the_grace_or_on_an_operators_word() 
                 voters[1].engine.hold(&operator(), (0..8).map(NodeId).collect(), 0).await.unwrap();
             };
             let ((answer, waited_s), ()) = futures::join!(reader, word);
-            assert!(matches!(answer, Err(Error::RangeLost { .. })), "{answer:?}");
+            assert!(
+                matches!(answer, Err(Error { kind: ErrorKind::RangeLost(_), .. })),
+                "{answer:?}"
+            );
             assert!(waited_s.abs_diff(word_after_s.min(590)) < 5, "{waited_s}");
             assert!(status(&voters[0]).await.lost_bytes > 0);
         });

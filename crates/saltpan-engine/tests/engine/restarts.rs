@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use saltpan_engine::{BeginRequest, Engine, Transaction};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{Declared, Error, Index, Intent, Outcome, Result, TxnId, User};
+use saltpan_proto::{Declared, Error, ErrorKind, Index, Intent, Outcome, Result, TxnId, User};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -96,7 +96,10 @@ fn a_reader_that_returns_late_gets_an_error() {
             sleep(Duration::from_secs(away_s)).await;
             let node = pool.start(number).await;
             sleep(Duration::from_secs(late_s)).await;
-            assert!(matches!(read_again(&node.engine, &reader).await, Err(Error::Unavailable(_))));
+            assert!(matches!(
+                read_again(&node.engine, &reader).await,
+                Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+            ));
         });
     }
 }
@@ -140,14 +143,14 @@ fn a_batch_is_adopted_once_by_its_own_user_and_then_lasts() {
         let engine = pool.start(number).await.engine;
         let stranger = User { uid: 1001, ..user() };
         let taken = engine.adopt_batch(id, &stranger, OWNER).await;
-        assert!(matches!(taken, Err(Error::PermissionDenied(_))));
+        assert!(matches!(taken, Err(Error { kind: ErrorKind::PermissionDenied, .. })));
         let unused = TxnId { sequence: id.sequence + 1, ..id };
         assert!(engine.adopt_batch(unused, &user(), OWNER).await.is_err());
         let batch = engine.adopt_batch(id, &user(), OWNER).await.unwrap();
         assert!(engine.adopt_batch(id, &user(), OWNER).await.is_err());
         assert!(matches!(
             other.engine.outcome(&stranger, id).await,
-            Err(Error::PermissionDenied(_))
+            Err(Error { kind: ErrorKind::PermissionDenied, .. })
         ));
         sleep(Duration::from_secs(100)).await;
         assert_eq!(first_byte(&other.engine).await, 1);

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction, Urgency};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{ArraySpec, CatalogChange, Error, Intent, NodeId, Result, User};
+use saltpan_proto::{ArraySpec, CatalogChange, Error, ErrorKind, Intent, NodeId, Result, User};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -196,7 +196,11 @@ fn a_drain_is_turned_down_only_if_the_narrower_stripes_would_not_fit() {
             let (engine, last) = (&nodes[0].engine, nodes.len() - 1);
             fill(engine, 128 * percent / 100 * (last - 1) * SHARD_BYTES).await;
             let drain = engine.drain(&operator(), NodeId(last as u32)).await;
-            assert!(if fits { drain.is_ok() } else { matches!(drain, Err(Error::NoSpace(_))) });
+            assert!(if fits {
+                drain.is_ok()
+            } else {
+                matches!(drain, Err(Error { kind: ErrorKind::NoSpace, reason: None, .. }))
+            });
             wait_s(60).await;
             let expected = if fits { NodeState::Drained } else { NodeState::Up };
             assert_eq!(engine.status().await.nodes[last].state, expected);
@@ -676,7 +680,10 @@ fn an_end_call_gives_a_slow_disk_up_although_another_holder_is_full() {
 fn an_end_call_that_waits_for_a_slow_disk_since_the_others_are_full_says_no_space() {
     World::run(0, async |world| {
         let ended = commit_beside_slow_disk(world, 2..7).await;
-        assert!(matches!(ended, Err(Error::NoSpace(_))), "{ended:?}");
+        assert!(
+            matches!(ended, Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })),
+            "{ended:?}"
+        );
     });
 }
 
@@ -850,7 +857,10 @@ fn an_end_call_that_runs_out_of_time_while_it_waits_for_flash_says_no_space() {
         pool.disks.iter().for_each(|disk| disk.set_full(true));
         let txn = write(&nodes[0].engine, EXTENT_BYTES).await;
         let ended = txn.commit(Duration::from_secs(4)).await;
-        assert!(matches!(ended, Err(Error::NoSpace(_))), "{ended:?}");
+        assert!(
+            matches!(ended, Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })),
+            "{ended:?}"
+        );
     });
 }
 
@@ -859,7 +869,10 @@ async fn strand(engine: &Engine, nth: usize) -> Transaction {
     let bytes = nth * EXTENT_BYTES..(nth + 1) * EXTENT_BYTES;
     let txn = begin_as(user(), engine, Intent::Write, bytes).await.unwrap();
     txn.write(0, &[(0, &contents(EXTENT_BYTES))]).await.unwrap();
-    assert!(matches!(txn.until_stranded().await, Some(Error::NoSpace(_))));
+    assert!(matches!(
+        txn.until_stranded().await,
+        Some(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+    ));
     txn
 }
 
@@ -894,7 +907,10 @@ async fn strand_all(engine: &Engine, uid: u32, first: usize) -> Vec<Transaction>
         let refusal = written.iter().find_map(|it| it.as_ref().err().cloned());
         idle.extend(written.into_iter().flatten());
         if let Some(error) = refusal {
-            assert!(matches!(error, Error::NoSpace(_)), "{error}");
+            assert!(
+                matches!(error, Error { kind: ErrorKind::NoSpace, reason: None, .. }),
+                "{error}"
+            );
             return idle;
         }
     }
@@ -953,7 +969,10 @@ fn temporaries_that_no_flash_takes_are_kept_and_bounded() {
         wait_s(60).await;
         check_kept(&idle).await;
         let refused = tokio::time::timeout(Duration::from_millis(50), spill()).await;
-        assert!(matches!(refused, Ok(Err(Error::NoSpace(_)))), "each one waits in vain");
+        assert!(
+            matches!(refused, Ok(Err(Error { kind: ErrorKind::NoSpace, reason: None, .. }))),
+            "each one waits in vain"
+        );
         assert!(idle[0].salvage(0, 0..0).await.unwrap().is_some_and(|run| run.start == 0));
         pool.disks[0].set_full(false);
         wait_s(2).await;
@@ -1016,7 +1035,7 @@ fn a_temporary_takes_no_store_after_one_that_failed() {
     World::run(0, async |world| {
         let (_pool, nodes) = Pool::found(world, 3, small).await;
         let txn = nodes[0].engine.spill(&user(), 8).unwrap();
-        txn.fail(&Error::NoSpace("no memory to keep track of it".into()));
+        txn.fail(&Error::no_space("no memory to keep track of it"));
         assert!(txn.write_after(0, &[(0, &[1])], async {}).await.is_err());
     });
 }
@@ -1067,12 +1086,15 @@ fn a_writer_that_is_doomed_while_it_places_keeps_its_bytes_and_leaves_none() {
             let changed = Vec::from_iter(contents(bytes).into_iter().rev());
             txn.write(0, &[(0, &changed)]).await.unwrap();
             sleep(Duration::from_millis(seed)).await;
-            txn.fail(&Error::NoSpace("a store failed".into()));
+            txn.fail(&Error::no_space("a store failed"));
             txn.unlock_if_doomed();
             begin(engine, Intent::Update, 0..bytes).await.unwrap().abort().await;
             wait_s(20).await;
             assert!(read(&txn).await.unwrap() == changed);
-            assert!(matches!(txn.commit(WITHIN).await, Err(Error::NoSpace(_))));
+            assert!(matches!(
+                txn.commit(WITHIN).await,
+                Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })
+            ));
             drop(txn);
             wait_s(20).await;
             assert_eq!(shards(), committed);

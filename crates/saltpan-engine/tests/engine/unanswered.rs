@@ -117,7 +117,7 @@ fn a_view_outlasts_a_commit_whose_outcome_was_unknown() {
     World::run(0, async |world| {
         let scene = Scene::new(world).await;
         let (txn, expected) = scene.write(1, None).await;
-        assert_eq!(scene.commit_cut_off(&txn).await, Err(Error::OutcomeUnknown(txn.id())));
+        assert_eq!(scene.commit_cut_off(&txn).await, Err(Error::outcome_unknown(txn.id())));
         scene.overwrite().await;
         scene.check(txn, &expected).await;
     });
@@ -131,7 +131,7 @@ fn a_view_outlasts_a_part_whose_outcome_was_unknown() {
             let (engine, owner) = (&scene.nodes[scene.leader].engine, LockOwner::default());
             let batch = engine.begin_batch(&operator(), owner).await.unwrap();
             let (txn, expected) = scene.write(1, Some(&batch)).await;
-            assert_eq!(scene.commit_cut_off(&txn).await, Err(Error::OutcomeUnknown(txn.id())));
+            assert_eq!(scene.commit_cut_off(&txn).await, Err(Error::outcome_unknown(txn.id())));
             match outcome {
                 Outcome::Committed => drop(batch.commit(9 * SECOND).await.unwrap()),
                 Outcome::Refused => batch.abort().await,

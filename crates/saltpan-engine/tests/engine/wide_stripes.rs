@@ -8,7 +8,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use saltpan_engine::{Config, LayoutPolicy};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{Error, Intent, NodeId, Result};
+use saltpan_proto::{Error, ErrorKind, Intent, NodeId, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -174,7 +174,10 @@ fn a_drain_is_turned_down_if_the_stripes_would_not_fit_with_two_parities() {
             let site = Site::with_extents(world, 15, extents).await;
             site.drain(14).await.unwrap();
             let drained = site.drain(13).await;
-            assert!(matches!((&drained, fits), (Ok(()), true) | (Err(Error::NoSpace(_)), false)));
+            assert!(matches!(
+                (&drained, fits),
+                (Ok(()), true) | (Err(Error { kind: ErrorKind::NoSpace, reason: None, .. }), false)
+            ));
         });
     }
 }

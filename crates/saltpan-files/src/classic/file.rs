@@ -13,7 +13,7 @@ impl ClassicFile {
     pub fn new(attrs: &str, layout: &str, arrays: &[ArraySpec]) -> Result<Self> {
         let schema = Schema::of(attrs, layout, arrays);
         let refusal = |what: &str| {
-            Error::BadValue(format!("classic netCDF cannot hold {what}; choose another format"))
+            Error::bad_value(format!("classic netCDF cannot hold {what}; choose another format"))
         };
         if let Some(what) = schema.left_out.first() {
             return Err(refusal(what));

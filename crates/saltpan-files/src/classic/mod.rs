@@ -22,7 +22,7 @@ const MAX_CDF2_BYTES: u64 = (1 << 32) - 4;
 
 /// The file of a group that has these arrays, in this order.
 pub(crate) fn layout(group: &GroupInfo, arrays: &[ArraySpec]) -> Result<Layout> {
-    let too_large = || Error::BadValue(format!("{:?} is too large for one file", group.name));
+    let too_large = || Error::bad_value(format!("{:?} is too large for one file", group.name));
     lay_out(&Schema::of(&group.attrs, &group.layout, arrays)).ok_or_else(too_large)
 }
 

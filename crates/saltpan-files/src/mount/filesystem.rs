@@ -13,7 +13,7 @@ use fuser::{
     ReplyEntry, ReplyOpen, Request,
 };
 use parking_lot::Mutex;
-use saltpan_client::{Error, Pool};
+use saltpan_client::{Error, ErrorKind, Pool};
 
 use super::file::File;
 use super::inodes::{Inode, Inodes};
@@ -71,8 +71,8 @@ impl Filesystem {
             self.names.find(&self.inode(folder)?.place, entry.to_str().ok_or(Errno::ENOENT)?);
         let place = found.map_err(errno)?.ok_or(Errno::ENOENT)?;
         let file = (place.form != Form::Folder).then(|| File::open(&self.names, &place));
-        let file = match file.transpose().map_err(Error::without_reason) {
-            Err(Error::PermissionDenied(_)) => None,
+        let file = match file.transpose() {
+            Err(Error { kind: ErrorKind::PermissionDenied, .. }) => None,
             file => file.map_err(errno)?,
         };
         Ok(self.inodes.lock().look_up(place, file, thread))
@@ -246,9 +246,9 @@ impl fuser::Filesystem for Filesystem {
 }
 
 fn errno(error: Error) -> Errno {
-    match error.without_reason() {
-        Error::NotFound(_) => Errno::ENOENT,
-        Error::PermissionDenied(_) => Errno::EACCES,
+    match error {
+        Error { kind: ErrorKind::NotFound, .. } => Errno::ENOENT,
+        Error { kind: ErrorKind::PermissionDenied, .. } => Errno::EACCES,
         error => failure(&error),
     }
 }

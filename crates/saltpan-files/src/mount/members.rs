@@ -24,7 +24,7 @@ pub(super) struct Members<'a> {
 impl<'a> Members<'a> {
     pub(super) fn of(tree: &'a Listing, place: &Place, lengths: Lengths) -> Result<Self> {
         let name = &place.name;
-        let gone = || Error::NotFound(format!("{name:?} has been deleted"));
+        let gone = || Error::not_found(format!("{name:?} has been deleted"));
         if place.form == Form::Array {
             return Ok(Self { group: None, arrays: vec![tree.array(name).ok_or_else(gone)?] });
         }
@@ -37,7 +37,7 @@ impl<'a> Members<'a> {
         let has_several = owners.next().is_some_and(|first| owners.any(|it| it != first));
         if group.unsettled || (group.access.is_sticky() && has_several) {
             let why = format!("{name:?} is a folder of several users, and so not one dataset");
-            return Err(Error::PermissionDenied(why));
+            return Err(Error::permission_denied(why));
         }
         arrays.sort_by_key(|it| it.position);
         let mut members = Self { group: Some(group), arrays };

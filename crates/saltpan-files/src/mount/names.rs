@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_client::{
-    ArrayInfo, Error, GroupInfo, Listing, PinnedTree, Pool, Reach, Result, SnapshotSummary,
+    ArrayInfo, Error, ErrorKind, GroupInfo, Listing, PinnedTree, Pool, Reach, Result,
+    SnapshotSummary,
 };
 
 use super::snapshot_names::SnapshotNames;
@@ -80,8 +81,10 @@ pub(super) fn parent(name: &str) -> &str {
 
 /// None for a name that nothing has, or that nothing may have.
 fn if_found<T>(result: Result<T>) -> Result<Option<T>> {
-    match result.map_err(Error::without_reason) {
-        Err(Error::NotFound(_) | Error::BadValue(_)) => Ok(None),
+    match result {
+        Err(Error { kind: ErrorKind::NotFound, .. } | Error { kind: ErrorKind::BadValue, .. }) => {
+            Ok(None)
+        }
         result => result.map(Some),
     }
 }
@@ -168,7 +171,7 @@ impl Names {
             ..Listing::default()
         };
         let pinned = self.pool.pin_listed(lineage, choose(&all)?)?;
-        pinned.ok_or_else(|| Error::NotFound(format!("the snapshot no longer has {name:?}")))
+        pinned.ok_or_else(|| Error::not_found(format!("the snapshot no longer has {name:?}")))
     }
 
     /// Where two things would have one name, a snapshot's folder comes first. See also [`Claim::beats`].

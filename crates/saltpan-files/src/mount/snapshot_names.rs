@@ -36,7 +36,7 @@ impl SnapshotNames {
             around.any(|it| it.name == outer && self.trust(it) <= self.trust(inner))
         });
         rival.map_or(Ok(()), |SnapshotSummary { name, .. }| {
-            Err(Error::PermissionDenied(format!(
+            Err(Error::permission_denied(format!(
                 "snapshots {outer:?} and {name:?} have different owners, and both have {path:?}"
             )))
         })

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
-use saltpan_client::{Error, Result};
+use saltpan_client::{Error, ErrorKind, Result};
 
 use super::file::File;
 
@@ -28,7 +28,7 @@ pub(super) struct WholeReads {
 
 impl WholeReads {
     pub(super) fn of(file: &File, thread: u32) -> Result<Self> {
-        let unreachable = || Error::PermissionDenied("no signal would reach this reader".into());
+        let unreachable = || Error::permission_denied("no signal would reach this reader");
         fatal_signal(thread).ok_or_else(unreachable)?;
         file.check_readable().map(|()| Self::default())
     }
@@ -72,8 +72,8 @@ fn fatal_signal(thread: u32) -> Option<(Pid, Signal)> {
 fn patiently<T>(read: impl Fn() -> Result<T>) -> Result<T> {
     let started = Instant::now();
     loop {
-        match read().map_err(Error::without_reason) {
-            Err(Error::Unavailable(_)) if started.elapsed() < PATIENCE => {}
+        match read() {
+            Err(Error { kind: ErrorKind::Unavailable, .. }) if started.elapsed() < PATIENCE => {}
             read => return read,
         }
         std::thread::sleep(TRY_EVERY);

@@ -129,7 +129,7 @@ async fn claim_heap(session: Arc<Session>, claim: HeapClaim) -> Result<Reply> {
     let (answer, reply) = tokio::sync::oneshot::channel();
     let request = ClaimRequest { program: session.program.clone(), claim, answer };
     session.gateway.governor.claim(request);
-    reply.await.map_err(|_| Error::Unavailable("the node cannot measure its memory".into()))
+    reply.await.map_err(|_| Error::unavailable("the node cannot measure its memory"))
 }
 
 /// Looks once more when the time is up, so that even a timeout of 0 finds what has already changed.
@@ -210,7 +210,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             engine.move_node(user, node, address).await.map(|()| Reply::Done)
         }
         Call::Resume(word) => engine.resume(user, word).await.map(Reply::Resumed),
-        _ => Err(Error::BadValue("Hello may be said only once".into())),
+        _ => Err(Error::bad_value("Hello may be said only once")),
     }
 }
 

@@ -34,7 +34,7 @@ impl Inheritable {
     pub(super) fn get(&self, uid: u32, id: TxnId) -> Result<Arc<OpenTxn>> {
         let txn = self.0.lock().get(&(uid, id)).and_then(|(_, txn)| txn.upgrade());
         txn.ok_or_else(|| {
-            Error::BadValue(format!("this user has no transaction {id} on this node"))
+            Error::bad_value(format!("this user has no transaction {id} on this node"))
         })
     }
 }

@@ -162,10 +162,10 @@ async fn reject_connection(
 fn check_greeting(call: &Call) -> Result<()> {
     match call {
         Call::Hello { protocol: PROTOCOL } => Ok(()),
-        Call::Hello { protocol } => Err(Error::BadValue(format!(
+        Call::Hello { protocol } => Err(Error::bad_value(format!(
             "the program speaks protocol {protocol} and its node {PROTOCOL}; \
              install the version of saltpan that the node runs"
         ))),
-        _ => Err(Error::BadValue("a connection must start with Hello".into())),
+        _ => Err(Error::bad_value("a connection must start with Hello")),
     }
 }

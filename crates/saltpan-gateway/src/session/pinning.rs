@@ -34,7 +34,9 @@ pub(super) fn pin_arrays(
     renews: Option<TxnId>,
 ) -> Result<Work> {
     if arrays.len() > MAX_PINNED_ARRAYS {
-        return Err(Error::BadValue(format!("pin at most {MAX_PINNED_ARRAYS} arrays in one call")));
+        return Err(Error::bad_value(format!(
+            "pin at most {MAX_PINNED_ARRAYS} arrays in one call"
+        )));
     }
     if renews.is_some() {
         session.gateway.restart.note_return(session.user.uid, session.pid);

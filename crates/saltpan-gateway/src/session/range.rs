@@ -75,7 +75,7 @@ impl OpenRange {
             }
         }
         let len = self.grid.len;
-        Err(Error::BadIndex(format!("bytes {packed:?} are not in one block of a range of {len}")))
+        Err(Error::bad_index(format!("bytes {packed:?} are not in one block of a range of {len}")))
     }
 
     /// How many bytes the runs of a `Gather` or a `Scatter` have, if they keep its rules.
@@ -88,7 +88,7 @@ impl OpenRange {
                 return Ok(bytes);
             }
         }
-        Err(Error::BadIndex(format!(
+        Err(Error::bad_index(format!(
             "up to {MAX_RUNS_OF_CALL} runs must be in order, and fit a slot"
         )))
     }

@@ -64,7 +64,7 @@ pub(super) fn pin_cached(session: Arc<Session>, at: RangeRef, blocks: Range<u64>
     if txn.ranges[range].writable || blocks.end.saturating_sub(blocks.start) > MAX_BLOCKS_OF_CALL {
         let problem =
             format!("one call pins up to {MAX_BLOCKS_OF_CALL} blocks, of a read-only range");
-        return Err(Error::BadValue(problem));
+        return Err(Error::bad_value(problem));
     }
     let shared = txn.clone();
     let work = async move {
@@ -113,7 +113,7 @@ async fn map_ahead(session: &Session, read: &mut BlockRead) -> Result<Option<u32
 async fn map_now(session: &Session, read: &mut BlockRead, pending: PendingSlot<'_>) -> Result<u32> {
     read.visit(session, Direction::Reading);
     let pinned = read.reserve(session, Priority::Required).ok_or_else(|| {
-        Error::Unavailable("the user's programs hold every slot of the node's cache".into())
+        Error::unavailable("the user's programs hold every slot of the node's cache")
     })?;
     read.fill(session, &pinned, Urgency::Demand).await?;
     pinned.mark_used();

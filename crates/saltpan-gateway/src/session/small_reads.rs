@@ -48,7 +48,7 @@ pub(super) async fn read(
     for run in runs {
         let (block, in_slot) = open.locate(run)?;
         let out = out.split_off_mut(..(run.end - run.start) as usize);
-        let out = out.ok_or_else(|| Error::BadValue("the runs do not fit their buffer".into()))?;
+        let out = out.ok_or_else(|| Error::bad_value("the runs do not fit their buffer"))?;
         if last_block.as_ref().is_none_or(|&(last, _)| last != block) {
             last_block = Some((block, find_block(session, (txn, range), block, &room).await?));
         }

@@ -69,7 +69,7 @@ impl Session {
         drop(slots.expose(CONNECTION_BYTES));
         gateway.restart.note_return(user.uid, pid);
         let unavailable =
-            |error| Error::Unavailable(format!("the node cannot make shared memory: {error}"));
+            |error| Error::unavailable(format!("the node cannot make shared memory: {error}"));
         let arena = gateway.blocks.arena(Some(&slots)).map_err(unavailable)?;
         let workspace = Arc::new(Workspace::new(slots.clone()).map_err(unavailable)?);
         let cgroup = gateway.config.cgroup.as_deref();
@@ -200,7 +200,7 @@ impl Session {
             } else if started.elapsed() > WAIT_FOR_SLOT {
                 let (uid, limit) = (self.user.uid, Limit::MappedBlocks);
                 self.gateway.engine.note_refusal(uid, limit, &self.slots.held_bytes);
-                return Err(Error::Unavailable(limit.reached_by(uid)));
+                return Err(Error::unavailable(limit.reached_by(uid)));
             }
             sleep((started.elapsed() / 8).clamp(Duration::from_millis(1), WAIT_FOR_SLOT / 200))
                 .await;

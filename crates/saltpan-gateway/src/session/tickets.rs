@@ -28,6 +28,6 @@ impl Tickets {
 
     pub fn take(&self, id: TxnId) -> Result<Ticket> {
         let ticket = self.0.lock().remove(&id).map(|(ticket, _)| ticket);
-        ticket.ok_or_else(|| Error::BadValue(format!("this connection has no ticket {id}")))
+        ticket.ok_or_else(|| Error::bad_value(format!("this connection has no ticket {id}")))
     }
 }

@@ -159,7 +159,7 @@ impl Transactions {
     fn reserve_bytes(&self, handle: Handle, bytes: u64) -> Result<PendingTxn> {
         let mut entries = self.entries.lock();
         if entries.contains_key(&handle) {
-            return Err(Error::BadValue(format!("transaction handle {handle} is in use")));
+            return Err(Error::bad_value(format!("transaction handle {handle} is in use")));
         }
         let charge = self.share.charge(bytes, Term::Long)?;
         let (forgotten, settled) = (CancellationToken::new(), CancellationToken::new());
@@ -181,14 +181,14 @@ impl Transactions {
 
     pub fn get(&self, handle: Handle) -> Result<Arc<OpenTxn>> {
         let open = self.entries.lock().get(&handle).and_then(|entry| entry.open.clone());
-        open.ok_or_else(|| Error::BadValue(format!("this connection has no transaction {handle}")))
+        open.ok_or_else(|| Error::bad_value(format!("this connection has no transaction {handle}")))
     }
 
     /// A transaction, and the checked position of one of its ranges.
     pub fn range(&self, RangeRef { txn, range }: RangeRef) -> Result<(Arc<OpenTxn>, usize)> {
         let txn = self.get(txn)?;
         if range as usize >= txn.ranges.len() {
-            return Err(Error::BadIndex(format!("the transaction has no range {range}")));
+            return Err(Error::bad_index(format!("the transaction has no range {range}")));
         }
         Ok((txn, range as usize))
     }
@@ -275,7 +275,7 @@ impl PendingTxn {
         let txn = Arc::new(txn);
         let mut entries = self.entries.lock();
         let entry = entries.get_mut(&self.handle).filter(|entry| self.owns(entry));
-        entry.ok_or_else(|| Error::Unavailable(FORGOTTEN.into()))?.open = Some(txn.clone());
+        entry.ok_or_else(|| Error::unavailable(FORGOTTEN))?.open = Some(txn.clone());
         Ok(txn)
     }
 

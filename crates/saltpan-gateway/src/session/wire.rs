@@ -67,7 +67,7 @@ pub(super) fn frame(message: &ToProgram) -> Vec<u8> {
         && encoded.len() > MAX_FRAME_BYTES
     {
         let advice = "the answer is over 16 MiB; ask for less at a time";
-        return frame(&ToProgram::Reply { id, reply: Err(Error::BadValue(advice.into())) });
+        return frame(&ToProgram::Reply { id, reply: Err(Error::bad_value(advice)) });
     }
     [&(encoded.len() as u32).to_le_bytes()[..], &encoded].concat()
 }

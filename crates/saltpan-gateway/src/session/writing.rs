@@ -9,7 +9,7 @@ use futures::{FutureExt, future};
 use saltpan_engine::{Urgency, WrittenBlock};
 use saltpan_memory::{Direction, Priority};
 use saltpan_proto::local::{Handle, RangeRef, Reply, ToProgram};
-use saltpan_proto::{BLOCK_BYTES, Error, Result, Revision};
+use saltpan_proto::{BLOCK_BYTES, Error, ErrorKind, Result, Revision};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::block_read::BlockRead;
@@ -174,14 +174,14 @@ fn locate_runs(range: &OpenRange, packed: &[Range<u64>]) -> Result<(u64, Vec<Ran
     let block = places.first().map_or(0, |&(block, _)| block);
     let bytes: u64 = packed.iter().map(|run| run.end - run.start).sum();
     if places.iter().any(|&(other, _)| other != block) || bytes > BLOCK_BYTES {
-        return Err(Error::BadIndex("the runs of a store must lie apart, in one block".into()));
+        return Err(Error::bad_index("the runs of a store must lie apart, in one block"));
     }
     Ok((block, places.into_iter().map(|(_, in_slot)| in_slot).collect()))
 }
 
 fn check_writable(range: &OpenRange) -> Result<()> {
     let advice = "the range was declared read-only; declare it with write or update";
-    if range.writable { Ok(()) } else { Err(Error::BadValue(advice.into())) }
+    if range.writable { Ok(()) } else { Err(Error::bad_value(advice)) }
 }
 
 /// Caches a block that was written whole, while there is memory that nothing else has a use for.
@@ -257,7 +257,7 @@ pub(super) fn commit(
     let work = async move {
         let _ = timeout(within - RELEASE_RESERVE.min(within / 4), stored).await;
         if !txn.ranges.iter().all(|range| range.write_order.all_fulfilled()) {
-            txn.poison(&Error::Refused("its bytes could not be written in time".into()));
+            txn.poison(&Error::refused("its bytes could not be written in time"));
         }
         let committed = match txn.poisoned().cloned() {
             None => {
@@ -278,8 +278,9 @@ pub(super) fn commit(
 
 fn refusal(cause: Error) -> Error {
     match cause {
-        Error::Refused(_) | Error::NoSpace(_) => cause,
-        other => Error::Refused(format!("one of its stores failed: {other}")),
+        Error { kind: ErrorKind::Refused, reason: None, .. }
+        | Error { kind: ErrorKind::NoSpace, reason: None, .. } => cause,
+        other => Error::refused(format!("one of its stores failed: {other}")),
     }
 }
 
@@ -297,7 +298,7 @@ pub(super) fn abort(session: &Session, handle: Handle) -> Result<Work> {
 
 pub(super) fn give_up(session: &Session, handle: Handle) -> Result<Work> {
     let txn = session.transactions.get(handle)?;
-    txn.poison(&Error::Refused("its end call has failed".into()));
+    txn.poison(&Error::refused("its end call has failed"));
     let released = txn.engine.abort_now();
     txn.close_ranges(false);
     Ok(released.map(|()| Ok(Reply::Done)).boxed())

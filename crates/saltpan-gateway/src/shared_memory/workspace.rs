@@ -70,10 +70,10 @@ impl Workspace {
     pub fn slot(&self, slot: u32) -> Result<Slot> {
         let offset = u64::from(slot) * BLOCK_BYTES;
         if offset >= ARENA_BYTES {
-            return Err(Error::BadValue(format!("the workspace has no slot {slot}")));
+            return Err(Error::bad_value(format!("the workspace has no slot {slot}")));
         }
         let chunk = self.chunk(offset / CHUNK_BYTES).map_err(|error| {
-            Error::Unavailable(format!("the node cannot map the workspace: {error}"))
+            Error::unavailable(format!("the node cannot map the workspace: {error}"))
         })?;
         Ok(Slot { chunk, start: offset % CHUNK_BYTES })
     }

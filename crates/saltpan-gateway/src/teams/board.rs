@@ -30,7 +30,7 @@ const MEMORY_PER_POST: u64 = 256 << 10;
 pub(super) async fn post(peers: &Peers, request: PostRequest) -> Result<Option<Vec<Post>>> {
     let (mut boards, is_majority) = post_at_homes(peers, request.clone()).await;
     if boards.is_empty() {
-        return Err(Error::Unavailable("this node reaches no other; see `saltpan status`".into()));
+        return Err(Error::unavailable("this node reaches no other; see `saltpan status`"));
     }
     if !is_majority {
         let relayed = tokio::time::timeout(SLOW_RELAY, post_through_relays(peers, request)).await;

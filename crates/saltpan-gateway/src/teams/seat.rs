@@ -95,7 +95,7 @@ impl Seat {
                     _ => Some(limits.of(op)),
                 };
                 if partial.as_ref().is_some_and(|it| !it.is_within(most_bytes)) {
-                    return Err(Error::BadValue(format!("too many bytes for one round of {op}")));
+                    return Err(Error::bad_value(format!("too many bytes for one round of {op}")));
                 }
                 let mut kept =
                     Kept { seat: self, bytes: partial.as_ref().map_or(0, |it| it.bytes()) };
@@ -144,7 +144,7 @@ impl Seat {
     fn join(&self, teams: &Teams, id: TeamId, rank: u32, share: &Arc<UserShare>) -> Result<bool> {
         let (mut seat, is_handing_over) = (self.0.lock(), teams.is_handing_over.lock());
         if seat.is_some() || rank >= id.spec.size {
-            return Err(Error::BadValue(format!("this connection cannot be rank {rank}")));
+            return Err(Error::bad_value(format!("this connection cannot be rank {rank}")));
         }
         if !*is_handing_over {
             let held = teams.hold(id);
@@ -164,12 +164,13 @@ impl Seat {
 
 fn checked(uid: u32, spec: TeamSpec) -> Result<TeamId> {
     if !(1..=MAX_RANKS).contains(&spec.size) {
-        return Err(Error::BadValue(format!("a team has 1 to {MAX_RANKS} ranks")));
+        return Err(Error::bad_value(format!("a team has 1 to {MAX_RANKS} ranks")));
     }
     check_length(spec.key.len()).map(|()| TeamId { uid, spec })
 }
 
 fn check_length(bytes: usize) -> Result<()> {
-    let problem = || Error::BadValue(format!("a key or a post has at most {MAX_TEXT_BYTES} bytes"));
+    let problem =
+        || Error::bad_value(format!("a key or a post has at most {MAX_TEXT_BYTES} bytes"));
     (bytes <= MAX_TEXT_BYTES).then_some(()).ok_or_else(problem)
 }

@@ -13,7 +13,7 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::team::{
     ABSENCE_LIMIT, Announcement, Break, Formed, Note, Op, Partial, Report, RoundResult, Verdict,
 };
-use saltpan_proto::{Error, Incarnation, NodeId, User, codec};
+use saltpan_proto::{Error, ErrorKind, Incarnation, NodeId, User, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
@@ -223,7 +223,7 @@ impl Team {
             || crate::shared_memory::create_sealed("saltpan-team", TABLE_BYTES).map(Arc::new);
         let (file, ranks) = table.clone().unzip();
         let file = file.map_or_else(make, Ok).map_err(|error| {
-            Error::Unavailable(format!("the node cannot make a team's shared memory: {error}"))
+            Error::unavailable(format!("the node cannot make a team's shared memory: {error}"))
         })?;
         Ok(table.insert((file, ranks.unwrap_or(0) + 1)).0.clone())
     }
@@ -422,7 +422,9 @@ impl Team {
         self.peers.0.host().spawn(async move {
             for _ in 0..10 {
                 match engine.outcome(&user, batch).await {
-                    Err(Error::Unavailable(_)) => sleep(PING_EVERY).await,
+                    Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }) => {
+                        sleep(PING_EVERY).await
+                    }
                     _ => return,
                 }
             }

@@ -236,5 +236,5 @@ impl Tiers {
 }
 
 pub(crate) fn memory_failure(error: io::Error) -> Error {
-    Error::Unavailable(format!("the node cannot use its cache: {error}"))
+    Error::unavailable(format!("the node cannot use its cache: {error}"))
 }

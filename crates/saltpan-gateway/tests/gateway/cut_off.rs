@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::{Error, Index, Intent};
+use saltpan_proto::{Error, ErrorKind, Index, Intent};
 
 use crate::pool::Pool;
 use crate::program::pattern;
@@ -32,7 +32,10 @@ fn a_writer_that_cannot_read_gives_up_its_locks_and_still_gets_the_right_bytes()
         pool.meddle(Meddling::default());
         let Ok(Reply::Pinned { slot }) = stuck.answer(pin) else { panic!("the read failed") };
         assert!(stuck.slot(slot) == pattern(1, 0));
-        assert!(matches!(stuck.commit(range), Err(Error::Refused(_))));
+        assert!(matches!(
+            stuck.commit(range),
+            Err(Error { kind: ErrorKind::Refused, reason: None, .. })
+        ));
     }
 }
 
@@ -47,7 +50,7 @@ fn a_write_is_refused_only_after_its_own_wait_for_the_links_to_return() {
         program.commit(range)
     };
     pool.meddle(Meddling { cut_off: Some("node-0"), ..Meddling::default() });
-    assert!(matches!(write(), Err(Error::Refused(_))));
+    assert!(matches!(write(), Err(Error { kind: ErrorKind::Refused, reason: None, .. })));
     std::thread::scope(|scope| {
         let next = scope.spawn(write);
         std::thread::sleep(Duration::from_millis(300));

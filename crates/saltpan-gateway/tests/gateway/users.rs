@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, SealFlags};
 use rustix::process::{Gid, Uid};
 use saltpan_proto::local::{Call, Claim, HeapClaim, RangeRef, Reply, ToNode};
-use saltpan_proto::{ArraySpec, CatalogChange, Error, Index, Intent, NodeId};
+use saltpan_proto::{ArraySpec, CatalogChange, Error, ErrorKind, Index, Intent, NodeId};
 
 use crate::pool::{CACHE_BLOCKS, MIB, Pool, wait_until};
 use crate::program::{Program, bytes, pattern};
@@ -44,7 +44,7 @@ fn a_second_user_can_neither_read_a_private_array_nor_find_its_bytes_in_shared_m
 
     as_second_user(2000, || {
         let mut other = pool.connect(0);
-        let denied = |error| matches!(error, Error::PermissionDenied(_));
+        let denied = |error: Error| matches!(error.kind, ErrorKind::PermissionDenied);
         assert!(other.begin(private, Intent::Read(Index::default())).is_err_and(denied));
         assert!(other.begin(public, Intent::Write(Index::default())).is_err_and(denied));
         assert!(
@@ -79,7 +79,10 @@ fn large_calls_are_paced_while_another_user_has_work() {
         let (mut program, started) = (pool.connect(0), Instant::now());
         for _ in 0..9 {
             let answer = program.call(Call::Array { name: "x".repeat(MIB as usize) });
-            assert!(matches!(answer, Err(Error::BadValue(_))), "{answer:?}");
+            assert!(
+                matches!(answer, Err(Error { kind: ErrorKind::BadValue, reason: None, .. })),
+                "{answer:?}"
+            );
         }
         // The smallest nodes allow 4 MiB a second.
         assert!(started.elapsed() > Duration::from_secs(1), "{:?}", started.elapsed());
@@ -233,7 +236,9 @@ fn users_get_no_pages_while_the_node_is_charged_for_many_that_nobody_holds() {
         program.call(Call::Load { range, packed: 0..MIB, slot: 0 })
     };
     pool.set_used_bytes(0, 1 << 36);
-    wait_until("a refusal", || matches!(load(), Err(Error::Unavailable(_))));
+    wait_until("a refusal", || {
+        matches!(load(), Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }))
+    });
     let range = operator.read(array, 1);
     operator.load(range, 0, 0..MIB).unwrap();
     pool.set_used_bytes(0, 0);

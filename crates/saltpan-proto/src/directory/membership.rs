@@ -141,7 +141,7 @@ impl Membership {
     ) -> Result<()> {
         let Some((count, what)) = self.too_few_without(node, without_drive) else { return Ok(()) };
         let drives = if without_drive.is_empty() { "" } else { " with a working drive" };
-        Err(Error::BadValue(format!(
+        Err(Error::bad_value(format!(
             "draining node {node} would leave {count} {what} up{drives}, and it takes {} to survive two losses; add or start a node first",
             TOLERATED_LOSSES + 1
         )))

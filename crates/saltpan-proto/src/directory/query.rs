@@ -235,7 +235,7 @@ impl MapPage {
     /// It must be at least [`Self::as_of`]: an older one may have a tile whole, and so take it for sent.
     pub fn extend(&mut self, more: Self) -> Result<(), Error> {
         if more.as_of < self.as_of {
-            return Err(Error::Unavailable("a voter that lags answered; try again".into()));
+            return Err(Error::unavailable("a voter that lags answered; try again"));
         }
         self.as_of = more.as_of;
         let mut pieces = Vec::from_iter(self.pieces.iter().filter_map(|it| it.clip(&more.covers)));

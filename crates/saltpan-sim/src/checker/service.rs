@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
-use saltpan_proto::{Error, Outcome, Version};
+use saltpan_proto::{Error, ErrorKind, Outcome, Version};
 
 use crate::arrays::{Array, Purpose, Slice, Tile};
 use crate::history::{Excuse, History, Moment, Step, Txn};
@@ -30,15 +30,15 @@ pub fn check_errors(history: &History) -> Result<(), Violation> {
         check_sees_staged_rows(history, txn)?;
         check_not_written_in_vain(history, txn)?;
         if let Some((returned, Err(error))) = &txn.commit_returned
-            && !(matches!(error, Error::BadValue(_))
+            && !(matches!(error, Error { kind: ErrorKind::BadValue, reason: None, .. })
                 && (may_miss_staged_rows(history, txn, *returned)
                     || may_have_written_in_vain(history, place)))
             && !matches!(
-                error.clone().without_reason(),
-                Error::Refused(_)
-                    | Error::NoSpace(_)
-                    | Error::Unavailable(_)
-                    | Error::OutcomeUnknown(_)
+                error.kind,
+                ErrorKind::Refused
+                    | ErrorKind::NoSpace
+                    | ErrorKind::Unavailable
+                    | ErrorKind::OutcomeUnknown(_)
             )
         {
             return Promise::Bounded.broken(format!("{} ended with {error:?}", txn.describe()));
@@ -151,22 +151,24 @@ fn check_error(
     let batch = txn.batch.filter(|_| txn.begun().is_none()).map(|at| &history.transactions[at]);
     let uses_scratch = txn.tiles.iter().any(|tile| tile.array == Array::Scratch);
     let after_any_fault = || history.is_excused(Duration::ZERO..returned, |_| true);
-    let (is_allowed, promise) = match &error.clone().without_reason() {
-        Error::RangeLost { array, .. } if *array == Array::Scratch.name() => {
+    let (is_allowed, promise) = match error {
+        Error { kind: ErrorKind::RangeLost(_), name: Some(array), .. }
+            if *array == Array::Scratch.name() =>
+        {
             (after_any_fault(), Promise::Saved)
         }
-        Error::RangeLost { .. } => {
+        Error { kind: ErrorKind::RangeLost(_), .. } => {
             (history.is_excused(since..returned, is_disturbed), Promise::Saved)
         }
-        Error::Unavailable(_) if uses_scratch && txn.begun().is_none() => {
+        Error { kind: ErrorKind::Unavailable, .. } if uses_scratch && txn.begun().is_none() => {
             (after_any_fault(), Promise::Progress)
         }
-        Error::Unavailable(_) => {
+        Error { kind: ErrorKind::Unavailable, .. } => {
             (history.is_excused(since..returned, is_disturbed), Promise::Progress)
         }
         // A batch holds the locks of its parts while it waits for more, as a thread may.
-        Error::Deadlock(_) => (batch.is_some(), Promise::Progress),
-        Error::NotFound(_) => {
+        Error { kind: ErrorKind::Deadlock, .. } => (batch.is_some(), Promise::Progress),
+        Error { kind: ErrorKind::NotFound, .. } => {
             (batch.is_some_and(|batch| may_have_ended(batch, returned)), Promise::Progress)
         }
         _ => (false, Promise::Progress),

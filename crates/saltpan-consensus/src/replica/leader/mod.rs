@@ -83,7 +83,7 @@ impl Leadership {
             && state.member(node).is_none_or(|member| member.instance != instance)
         {
             let why = format!("this process has not joined the pool as node {node}");
-            return drop(responder.send(Reply::Applied(Err(Error::Unavailable(why)))));
+            return drop(responder.send(Reply::Applied(Err(Error::unavailable(why)))));
         }
         // An end is checked against the parts that have been applied, so none may be on its way beside it.
         match submission.batch {

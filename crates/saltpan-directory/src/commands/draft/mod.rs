@@ -266,5 +266,7 @@ impl Directory {
 }
 
 fn taken(name: &str, kind: &str) -> Error {
-    Error::AlreadyExists(format!("{kind} {name:?} already exists; open it, or choose another name"))
+    Error::already_exists(format!(
+        "{kind} {name:?} already exists; open it, or choose another name"
+    ))
 }

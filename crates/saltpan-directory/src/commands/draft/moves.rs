@@ -30,7 +30,7 @@ impl Draft<'_> {
         let lifted = lifted.collect::<Result<Vec<_>>>()?;
         let targets = BTreeSet::from_iter(names.iter().map(|(_, to)| to.as_str()));
         if BTreeSet::from_iter(lifted.iter().map(|it| it.id)).len() < names.len() {
-            return Err(Error::BadValue("an array is named twice; name each once".into()));
+            return Err(Error::bad_value("an array is named twice; name each once"));
         }
         let (before, now) = (&self.directory.arrays.tree, self.directory.version);
         for &Lifted { id, .. } in &lifted {
@@ -71,7 +71,7 @@ impl Draft<'_> {
         let record = self.find(from)?;
         let (parent, position) = self.check_may_take(record.id, from)?;
         if record.is_group && to.strip_prefix(from).is_some_and(|rest| rest.starts_with('/')) {
-            return Err(Error::BadValue(format!("group {from:?} cannot be moved into itself")));
+            return Err(Error::bad_value(format!("group {from:?} cannot be moved into itself")));
         }
         // What is left in a stage is deleted.
         if to.starts_with(STAGING_PREFIX) && !from.starts_with(STAGING_PREFIX) {

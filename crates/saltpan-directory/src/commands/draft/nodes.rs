@@ -40,7 +40,7 @@ impl Draft<'_> {
         if rest.is_empty() {
             return Err(taken(name, kind(is_group)));
         } else if !is_group {
-            return Err(Error::AlreadyExists(format!(
+            return Err(Error::already_exists(format!(
                 "{:?} is an array, so nothing can be under it; choose another name than {name:?}",
                 self.name(parent)
             )));
@@ -53,7 +53,7 @@ impl Draft<'_> {
             && !self.user.operator
             && self.directory.follows(Rules::Format9)
         {
-            return Err(Error::PermissionDenied(format!(
+            return Err(Error::permission_denied(format!(
                 "{name:?} is reserved for the jobs of user {uid}; choose another name"
             )));
         }
@@ -99,7 +99,7 @@ impl Draft<'_> {
         let text_steps = steps_to_copy(record.text_bytes() + self.user.gids.len());
         self.budget.spend(CREATE_STEPS + steps + text_steps)?;
         if self.record(id).is_some() || self.plan.tree.node(id).is_some() {
-            return Err(Error::Unavailable(format!("array id {id} is in use; try again")));
+            return Err(Error::unavailable(format!("array id {id} is in use; try again")));
         }
         self.plan.tree.insert(id, &record.spec.name, record.is_group);
         self.plan.created.insert(id, record);
@@ -121,7 +121,7 @@ impl Draft<'_> {
             self.check_may_empty(id)?;
             self.deletes_trees = true;
         } else {
-            return Err(Error::BadValue(format!(
+            return Err(Error::bad_value(format!(
                 "group {name:?} is not empty; to delete all that is in it, use `saltpan rm -r`"
             )));
         }
@@ -138,7 +138,7 @@ impl Draft<'_> {
         self.directory.arrays.doubts.check_tree(name)?;
         let node = self.plan.tree.node(id);
         let Some((node, parent)) = node.zip(node.and_then(|node| node.parent)) else {
-            return Err(Error::PermissionDenied(format!("{name:?} is the pool's own")));
+            return Err(Error::permission_denied(format!("{name:?} is the pool's own")));
         };
         if may_remove(self.user, self.access(parent), self.access(id)) {
             Ok((parent, node.position))
@@ -180,7 +180,7 @@ impl Draft<'_> {
     }
 
     pub(super) fn may_not_change(&self, group: ArrayId) -> Error {
-        Error::PermissionDenied(format!(
+        Error::permission_denied(format!(
             "user {} may not change group {:?}; ask its owner, user {}, to share it with `saltpan chmod`",
             self.user.uid,
             self.name(group),

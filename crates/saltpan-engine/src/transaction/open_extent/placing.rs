@@ -136,17 +136,17 @@ impl OpenExtent {
         let node = &self.txn.node;
         let key = ShardKey { name: placed.extent.layout.shard_name(self.id, 0), placed_by };
         let len = bytes.len() as u64;
-        let full = || Error::NoSpace("this node's flash has no room for a temporary".into());
+        let full = || Error::no_space("this node's flash has no room for a temporary");
         let admitted = admit(node, (payer, ShardUse::Temporary), key, len);
         let admitted = admitted.map_err(|why| match (why, payer) {
             (Failure::OverShare | Failure::OverQuota, Payer::User(uid)) => {
-                Error::NoSpace(Limit::UncommittedFlash.reached_by(uid))
+                Error::no_space(Limit::UncommittedFlash.reached_by(uid))
             }
             _ => full(),
         })?;
         node.store_shard(key, bytes, Durability::Unsynced).await.map_err(|error| match error {
             StoreError::Full => full(),
-            error => Error::Unavailable(format!("a temporary could not spill to flash: {error}")),
+            error => Error::unavailable(format!("a temporary could not spill to flash: {error}")),
         })?;
         admitted.keep();
         placed.extent.holders[0] = Some(Holder { node: node.config.node, placed_by });

@@ -60,8 +60,7 @@ impl OpenExtent {
     fn take_from_forks_if_in_the_way(&self, last_excess_bytes: &mut Option<u64>) {
         let excess_bytes = self.txn.node.stranded.excess_bytes(self.txn.payer);
         let families = if excess_bytes > 0 { self.txn.forked() } else { Vec::new() };
-        let error =
-            Error::NoSpace("this node's flash had no room for what a fork inherited".into());
+        let error = Error::no_space("this node's flash had no room for what a fork inherited");
         let is_recalled = families.iter().filter(|it| it.recall(self, &error)).count() > 0;
         let is_stuck = last_excess_bytes.is_some_and(|last| excess_bytes >= last);
         if let Some(family) = self.txn.family().filter(|_| is_stuck) {
@@ -73,7 +72,7 @@ impl OpenExtent {
     /// What stands in its place in a fork that has lost it.
     pub fn as_lost(&self) -> Arc<Self> {
         let problem = "this node's flash had no room for a temporary that was inherited by a fork";
-        Self::finished(&self.txn, Err(Error::NoSpace(problem.into())))
+        Self::finished(&self.txn, Err(Error::no_space(problem)))
     }
 }
 
@@ -100,7 +99,7 @@ pub(super) async fn reserve(txn: &WriteState, bytes: u64) -> Reservation {
             } else if fell_at.elapsed() > WAIT_FOR_STRANDED {
                 let problem = "this node's flash, or your share of it, is full, and so is its memory \
                     for writers that cannot commit; free some flash, or resume or end such programs";
-                txn.fail(Error::NoSpace(problem.into()));
+                txn.fail(Error::no_space(problem));
                 break;
             }
             sleep(LOOK_AGAIN_AFTER).await;

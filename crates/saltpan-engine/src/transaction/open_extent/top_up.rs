@@ -73,8 +73,8 @@ impl OpenExtent {
                     .await;
             self.is_lost.store(whole.is_err(), Ordering::Relaxed);
             let (bytes, _room) = whole.map_err(|_| {
-                Error::Refused(
-                    "too many of the nodes that held its writes were lost while it was open".into(),
+                Error::refused(
+                    "too many of the nodes that held its writes were lost while it was open",
                 )
             })?;
             placed = self.place(placed, bytes, shun).await?;
