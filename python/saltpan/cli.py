@@ -163,6 +163,13 @@ def _parser() -> argparse.ArgumentParser:
     cut.add_argument("name", metavar="NAME", help="an array, or with --along a dataset")
     cut.add_argument("length", metavar="LENGTH", type=int, help="how many to keep")
     cut.add_argument("--along", metavar="DIM", help="cut every array that has this dimension")
+    compare = commands.add_parser(
+        "diff",
+        description="Say where two arrays or groups differ: names, attributes, and values to the "
+        "bit. Exits with 0 only if they are equal.",
+    )
+    compare.add_argument("one", metavar="A")
+    compare.add_argument("other", metavar="B")
     backup = commands.add_parser("backup", description="Copy arrays exactly, at one version.")
     backup.add_argument("name", metavar="NAME", help="the arrays under this name; / for all")
     backup.add_argument("dir", metavar="DIR", help="a new folder")
@@ -385,6 +392,16 @@ def _truncate(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     return f"cut {_count(names)} to length {args.length}"
 
 
+def _diff(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    count = 0
+    for difference in housekeeping.diff(pool, args.one, args.other):
+        print(difference, flush=True)
+        count += 1
+    if count:
+        raise ValueError(f"{args.one!r} and {args.other!r} differ")
+    return "found no difference"
+
+
 def _backup(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     options = {flag: getattr(args, flag) for flag in ("snapshot", "since", "jobs")}
     run = partial(housekeeping.back_up, pool, args.name, args.dir, **options)
@@ -408,7 +425,7 @@ def _run(args: argparse.Namespace) -> str:
     elsewhere = args.pool and not (attached and os.path.abspath(args.pool) == attached)
     pool, started = saltpan.connect(args.pool if elsewhere else None), time.monotonic()
     commands = {
-        each.__name__[1:]: each for each in (_import, _export, _truncate, _backup, _restore)
+        each.__name__[1:]: each for each in (_import, _export, _truncate, _diff, _backup, _restore)
     }
     return f"{commands[args.command](pool, args)} in {time.monotonic() - started:.1f} s"
 

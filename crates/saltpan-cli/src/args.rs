@@ -136,6 +136,8 @@ pub enum Command {
     Export(Delegated),
     /// Shorten an array or a dataset: truncate NAME LENGTH [--along DIM]
     Truncate(Delegated),
+    /// Say where two arrays or groups differ: diff A B
+    Diff(Delegated),
     /// Copy arrays, exactly and at one version, into a new folder: backup NAME DIR
     Backup(Delegated),
     /// Bring arrays back from a backup or a snapshot: restore (--backup DIR | --snapshot NAME)

@@ -88,6 +88,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),
         Command::Export(rest) => delegate::to_python(&target, "export", &rest.args),
         Command::Truncate(rest) => delegate::to_python(&target, "truncate", &rest.args),
+        Command::Diff(rest) => delegate::to_python(&target, "diff", &rest.args),
         Command::Backup(rest) => delegate::to_python(&target, "backup", &rest.args),
         Command::Restore(rest) => delegate::to_python(&target, "restore", &rest.args),
     }

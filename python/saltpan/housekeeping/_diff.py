@@ -1,0 +1,77 @@
+"""Comparing two arrays, or two groups with all that is under them."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from saltpan._encoding import encode_attrs
+from saltpan._indexing import slabs
+from saltpan.array import Array
+from saltpan.group import Group
+from saltpan.pool import Pool
+from saltpan.snapshot import Snapshot
+
+_SLAB_BYTES = 8 << 20
+
+
+def diff(pool: Pool, one: str, other: str) -> Iterator[str]:
+    """Say where two arrays or groups differ, in a line for each place. Equal ones give none.
+
+    It compares names, attributes, types, shapes, dimensions and values, but not owners or dates.
+    Values are equal if their bits are, so a NaN equals itself. An array's line names the first value
+    that differs. Each side is read at one version.
+    """
+    one, other = one.rstrip("/"), other.rstrip("/")
+    with pool.snapshot(one) as first, pool.snapshot(other) as second:
+        ours, theirs = _members(first, one), _members(second, other)
+        for path in sorted(ours.keys() | theirs.keys()):
+            if path in ours and path in theirs:
+                names = f"{ours[path].name!r} and {theirs[path].name!r}"
+                yield from (f"{names} {how}" for how in _differences(ours[path], theirs[path]))
+            else:
+                yield f"only {one if path in ours else other!r} has {path!r}"
+
+
+def _members(snapshot: Snapshot, top: str) -> dict[str, Array | Group]:
+    """By their paths below `top`, whose own is empty."""
+    members = [*snapshot.values(), *map(snapshot.open_group, snapshot.groups)]
+    return {each.name.removeprefix(top).lstrip("/"): each for each in members}
+
+
+def _differences(one: Array | Group, other: Array | Group) -> Iterator[str]:
+    if isinstance(one, Array) != isinstance(other, Array):
+        yield "differ in kind: only one is an array"
+        return
+    ours, theirs = dict(one.attrs), dict(other.attrs)
+    for key in sorted(ours.keys() | theirs.keys()):
+        if _stored(ours, key) != _stored(theirs, key):
+            shown = (repr(each[key]) if key in each else "none" for each in (ours, theirs))
+            yield f"differ in the attribute {key!r}: {' and '.join(shown)}"
+    if isinstance(one, Array) and isinstance(other, Array):
+        yield from _array_differences(one, other)
+
+
+def _stored(attrs: dict[str, Any], key: str) -> str | None:
+    return encode_attrs({key: attrs[key]}) if key in attrs else None
+
+
+def _array_differences(one: Array, other: Array) -> Iterator[str]:
+    for aspect in ("dims", "dtype", "shape"):
+        if getattr(one, aspect) != getattr(other, aspect):
+            yield f"differ in {aspect}: {getattr(one, aspect)} and {getattr(other, aspect)}"
+    if (one.dtype, one.shape) != (other.dtype, other.shape) or one.nbytes == 0:
+        return
+    for slab in slabs(one.shape, one.dtype.itemsize, _SLAB_BYTES):
+        ours, theirs = (each[(*slab, ...)] for each in (one, other))
+        if (unequal := _bytes_of(ours) != _bytes_of(theirs)).any():
+            within = np.unravel_index(unequal.argmax() // one.dtype.itemsize, ours.shape)
+            starts = [*(part.start or 0 for part in slab), *[0] * (ours.ndim - len(slab))]
+            index = [int(start + at) for start, at in zip(starts, within, strict=True)]
+            yield f"differ in values, first at {index}: {ours[within]!s} and {theirs[within]!s}"
+            return
+
+
+def _bytes_of(values: NDArray[Any]) -> NDArray[np.uint8]:
+    return values.reshape(-1).view(np.uint8)

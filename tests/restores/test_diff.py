@@ -1,0 +1,66 @@
+"""`saltpan diff`."""
+
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+
+import saltpan
+from saltpan.housekeeping import diff
+from standins import StandIns
+
+
+def make(pool: saltpan.Pool, name: str, attrs: dict[str, object] | None = None) -> None:
+    pool.create_group(name).attrs = attrs or {"title": "run", "scale": np.nan}
+    temp = pool.create(f"{name}/temp", (3, 1024, 1024), "f4", fill_value=np.nan)
+    temp[0] = 0
+    pool.create(f"{name}/sub/count", (), "i8")[...] = 7
+    pool.create(f"{name}/none", (0, 2), [("cell", "i8"), ("label", "S3")])
+
+
+def test_equal_groups_exit_with_0_although_they_hold_nan(
+    stand_ins: StandIns, pool: saltpan.Pool
+) -> None:
+    make(pool, "a")
+    make(pool, "runs/b", {"scale": np.nan, "title": "run"})
+    assert "no difference" in stand_ins.command("diff", "a/", "runs/b").stdout
+    pool.open("runs/b/temp")[2, 1023, 5] = 1
+    done = stand_ins.command("diff", "a/temp", "runs/b/temp", check=False)
+    assert done.returncode == 1
+    assert done.stdout == (
+        "'a/temp' and 'runs/b/temp' differ in values, first at [2, 1023, 5]: nan and 1.0\n"
+    )
+
+
+def replace_count(pool: saltpan.Pool, shape: tuple[int, ...], dtype: str) -> None:
+    pool.delete("b/sub/count")
+    pool.create("b/sub/count", shape, dtype)[...] = 7
+
+
+CHANGES: dict[str, Callable[[saltpan.Pool], object]] = {
+    "first at [0, 3, 4]: 0.0 and -0.0": lambda p: p.open("b/temp").__setitem__((0, 3, 4), -0.0),
+    "first at []: 7 and 8": lambda p: p.open("b/sub/count").__setitem__(..., 8),
+    "attribute 'title': 'run' and none": lambda p: p.open_group("b").attrs.pop("title"),
+    "attribute 'units': none and 'K'": lambda p: p.open("b/temp").attrs.update(units="K"),
+    "dims: None and ('t', 'y', 'x')": lambda p: setattr(p.open("b/temp"), "dims", [*"tyx"]),
+    "dtype: int64 and int32": lambda p: replace_count(p, (), "i4"),
+    "shape: () and (1,)": lambda p: replace_count(p, (1,), "i8"),
+    "only 'a' has 'none'": lambda p: p.delete("b/none"),
+    "only 'b' has 'sub/more'": lambda p: p.create_group("b/sub/more"),
+    "only one is an array": lambda p: (p.delete("b/none"), p.create_group("b/none")),
+}
+
+
+@pytest.mark.parametrize("words", CHANGES)
+def test_each_difference_is_named(pool: saltpan.Pool, words: str) -> None:
+    make(pool, "a")
+    make(pool, "b")
+    CHANGES[words](pool)
+    [line] = diff(pool, "a", "b")
+    assert line.endswith(words)
+
+
+def test_names_that_are_missing_are_not_equal(stand_ins: StandIns) -> None:
+    done = stand_ins.command("diff", "missing", "missing", check=False)
+    assert done.returncode == 1
+    assert "'missing'" in done.stderr
