@@ -20,8 +20,8 @@ def diff(pool: Pool, one: str, other: str) -> Iterator[str]:
     """Say where two arrays or groups differ, in a line for each place. Equal ones give none.
 
     It compares names, attributes, types, shapes, dimensions and values, but not owners or dates.
-    Values are equal if their bits are, so a NaN equals itself. An array's line names the first value
-    that differs. Each side is read at one version.
+    Values are equal if their bits are, so a NaN equals itself. An array's line names the first
+    value that differs. Each side is read at one version.
     """
     one, other = one.rstrip("/"), other.rstrip("/")
     with pool.snapshot(one) as first, pool.snapshot(other) as second:
