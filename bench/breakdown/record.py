@@ -6,7 +6,6 @@ Start it once for each node, on that node's machine. It needs only Python and `s
 """
 
 import argparse
-import contextlib
 import gzip
 import json
 import os
@@ -78,6 +77,7 @@ class Rank:
         running_ns, queued_ns, _ = Path(self.thread, "schedstat").read_text().split()
         user_s, system_s = cpu_seconds(f"{self.thread}/stat")
         all_threads_s = sum(cpu_seconds(f"/proc/{self.process.pid}/stat"))
+        self.process.kill()
         self.output.seek(0)
         return self.about | {
             "running_s": int(running_ns) / 1e9,
@@ -108,7 +108,7 @@ def run_phase(phase: str, options: argparse.Namespace, workload: list[str]) -> d
         for job in PHASES[phase]
         for rank in range(first, first + RANKS_PER_NODE)
     ]
-    while not all(rank.has_exited() for rank in ranks):
+    while time.time() < options.deadline and not all(rank.has_exited() for rank in ranks):
         times_ms.append(round((time.time() - before["at"]) * 1000))
         for rank in ranks:
             rank.sample()
@@ -131,11 +131,14 @@ def main() -> None:
     parser.add_argument("--flash", default="/var/tmp", help="a folder on the node's disk")
     parser.add_argument("--launcher", default="", help="such as 'saltpan exec --node 0 --'")
     parser.add_argument("--hertz", type=float, default=50)
+    parser.add_argument(
+        "--limit", type=float, default=3600, help="seconds, after which it gives up"
+    )
     options, workload = parser.parse_known_args()
+    options.deadline = time.time() + options.limit
     record: dict[str, Any] = {"node": options.node, "host": os.uname().nodename, "phases": {}}
-    with contextlib.ExitStack() as stack:
-        # One node asks for everyone's counters, on a thread so as not to hold its ranks up.
-        asker = stack.enter_context(ThreadPoolExecutor(1))
+    # One node asks for everyone's counters, on a thread so as not to hold its ranks up.
+    with ThreadPoolExecutor(1) as asker:
         for phase in PHASES:
             done = record["phases"][phase] = run_phase(phase, options, workload)
             if options.node == 0:
