@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from .record import BLOCKED, IN_FAULT, PHASES, RUNNABLE
+from .record import BLOCKED, IN_FAULT, PHASES, RUNNABLE, TICK_S
 
 Json = dict[str, Any]
 JOBS = [(phase, job) for phase in ("stencil", "analyses") for job in PHASES[phase]]
@@ -122,7 +122,7 @@ def describe_tail(job: str, sweeps: list[list[Turn]], last_nodes: Counter[int]) 
         + ", ".join(f"{k} {v:.2f}" for k, v in excess.most_common())
     )
     user_s = {turn.node: turn.rank["user_s"] for turn in sweeps[0]}
-    usual = statistics.median(user_s.values())
+    usual = max(TICK_S, statistics.median(user_s.values()))
     often = (
         f"node {n} x{times} ({user_s[n] / usual:.2f})" for n, times in last_nodes.most_common(3)
     )
