@@ -12,4 +12,6 @@ Two cases stay. If both processes are killed, only the kernel is left, and it ha
 
 **Tests.** `tests/transfer/test_killed_mount.py`, whose case with both processes is expected to fail; `test_mount_failures.py`, whose reader now reads on after the mount is killed.
 
+**Later.** [One rule for the mount](one-rule-for-the-mount.md) ended those two cases for a mount with a command.
+
 **Cost.** One idle process for each mount. A program that reads a `.nc` file of a killed mount dies, where it got an error.

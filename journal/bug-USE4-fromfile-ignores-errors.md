@@ -1,4 +1,4 @@
-# USE4: `np.fromfile` gives values for a mounted file's lost bytes (open)
+# USE4: `np.fromfile` gives values for a mounted file's lost bytes (fixed)
 
 **Found by** an independent tester (a model).
 
@@ -11,4 +11,4 @@
 | `SIGBUS` for a failed read, as for `.nc` files | The mount cannot tell this reader from `np.load` or `cp`, which would die where they now report an error. |
 | Refuse to open a file that has lost bytes | `.npy` files are the way to read what is left of such an array. |
 
-**Tests.** `tests/transfer/test_mount_failures.py`: `fromfile_with_no_count_*` is expected to fail.
+Both were taken in the end: see [one rule for the mount](one-rule-for-the-mount.md).

@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-import netCDF4
+import numpy as np
 import pytest
 
 from standins import COMMAND, _is_running, wait_until
@@ -23,8 +23,8 @@ READER = """if True:
 """
 
 
-def standby_of(server: subprocess.Popen) -> int:
-    return int(Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text())
+def children_of(server: subprocess.Popen) -> set[int]:
+    return {*map(int, Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split())}
 
 
 @needs_a_standby
@@ -37,34 +37,66 @@ def test_a_large_read_is_not_cut_short(stand_ins, pool, tmp_path, ending):
         server = subprocess.Popen(serve, env=stand_ins.env, stdout=subprocess.PIPE, text=True)
         assert "is mounted" in stack.enter_context(server).stdout.readline()
         stack.callback(subprocess.run, ["fusermount3", "-quz", mount], check=False)
-        standby = standby_of(server)
-        stack.enter_context(open(mount / "bay.nc", "rb"))
-        array = stack.enter_context(open(mount / "bay/sst.npy", "rb"))
+        (standby,) = children_of(server)
+        file = stack.enter_context(open(mount / "bay.nc", "rb"))
         read = [sys.executable, "-c", READER, mount / "bay.nc"]
         reader = stack.enter_context(subprocess.Popen(read, stdout=subprocess.PIPE, cwd=tmp_path))
         reader.stdout.readline()
         server.send_signal(ending)
         assert reader.wait() == -signal.SIGBUS
         with pytest.raises(OSError, match="not connected"):
-            array.read()
+            os.fstatvfs(file.fileno())
     wait_until(lambda: not _is_running(standby), "the standby ends")
 
 
-@pytest.mark.open_bug("FIL3")
+RETRIES = """if True:
+    import contextlib, os, sys, netCDF4
+    sst = netCDF4.Dataset(sys.argv[1])["sst"]
+    sst[50:53]
+    print(os.getpid(), flush=True)
+    input()
+    for step in (it for it in range(53, 60) for _ in range(2)):
+        with contextlib.suppress(OSError, RuntimeError):
+            print(sst[step].sum())
+"""
+
+
 @pytest.mark.parametrize("is_killed", [True, False], ids=["both killed", "control"])
-def test_a_read_that_is_tried_again_gives_no_other_value(stand_ins, pool, tmp_path, is_killed):
+def test_a_command_fails_and_prints_no_value_if_its_mount_is_killed(
+    stand_ins, pool, tmp_path, is_killed
+):
+    """FIL3. The next command clears the dead mount away."""
     create(pool, VALUES[:100])
-    serve = [COMMAND, "mount", "--foreground", tmp_path / "mount"]
+    mount = tmp_path / "mount"
+    command = [COMMAND, "mount", mount, "--", sys.executable, "-c", RETRIES, mount / "bay.nc"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(command, env=stand_ins.env, **pipes) as server:
+        reader = int(server.stdout.readline())
+        if is_killed:
+            for child in children_of(server) - {reader}:
+                os.kill(child, signal.SIGKILL)
+            server.kill()
+            wait_until(lambda: not _is_running(reader), "the command ends with its mount")
+        printed = server.communicate("\n")[0].split()
+    assert (server.returncode, len(printed)) == ((-signal.SIGKILL, 0) if is_killed else (0, 14))
+    assert stand_ins.command("mount", mount, "--", "ls", mount).stdout.split() == ["bay", "bay.nc"]
+
+
+@needs_a_standby
+def test_a_mount_that_has_lost_its_standby_opens_no_netcdf_file(stand_ins, pool, tmp_path):
+    """FIL3."""
+    create(pool, VALUES[:3])
+    serve = [COMMAND, "mount", "--foreground", mount := tmp_path / "mount"]
     with contextlib.ExitStack() as stack:
         server = subprocess.Popen(serve, env=stand_ins.env, stdout=subprocess.PIPE, text=True)
         assert "is mounted" in stack.enter_context(server).stdout.readline()
-        stack.callback(tool, "fusermount3", "-uz", tmp_path / "mount")
-        sst = stack.enter_context(netCDF4.Dataset(tmp_path / "mount/bay.nc"))["sst"]
-        assert (sst[50:53] == VALUES[50:53]).all()
-        if is_killed:
-            os.kill(standby_of(server), signal.SIGKILL)
-            server.kill()
-            server.wait()
-        for step in (it for it in range(53, 60) for _ in range(2)):
-            with contextlib.suppress(*(OSError, RuntimeError) * is_killed):
-                assert (sst[step] == VALUES[step]).all()
+        stack.callback(tool, "fusermount3", "-uz", mount)
+        assert tool("head", "-c3", mount / "bay.nc") == "CDF"
+        os.kill(*children_of(server), signal.SIGKILL)
+
+        def is_refused() -> bool:
+            done = subprocess.run(["head", "-c3", mount / "bay.nc"], capture_output=True)
+            return b"Permission denied" in done.stderr
+
+        wait_until(is_refused, "the mount notices")
+        assert (np.load(mount / "bay/sst.npy") == VALUES[:3]).all()

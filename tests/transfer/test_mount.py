@@ -378,17 +378,17 @@ def test_a_strangers_snapshot_does_not_stand_for_ones_own(
     assert xr.load_dataset(mount / f".snapshots/{own}/{group}.nc").v == 1
 
 
-def test_lost_bytes_give_eio_and_the_others_can_be_read(start_pool, tmp_path):
+def test_a_file_with_lost_bytes_does_not_open_and_python_reads_the_others(start_pool, tmp_path):
     stand_ins = start_pool(4)
-    stand_ins.connect(0).create("a", (2, 4 << 20), "u1", scratch=True)[0] = noise(0, 4 << 20)
+    array = stand_ins.connect(0).create("a", (2, 4 << 20), "u1", scratch=True)
+    array[0] = noise(0, 4 << 20)
     stand_ins.connect(3).open("a")[1] = noise(1, 4 << 20)
     stand_ins.kill(3, wipe=True)
     wait_until(lambda: stand_ins.status()["lost_bytes"], "the loss is known")
-    with mounted(stand_ins, tmp_path / "mount") as mount, open(mount / "a.npy", "rb") as file:
-        file.seek(-8 << 20, os.SEEK_END)
-        assert file.read(3 << 20) == noise(0, 4 << 20)[: 3 << 20].tobytes()
-        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
-            file.read()
+    refused = pytest.raises(OSError, match=os.strerror(errno.EIO))
+    with mounted(stand_ins, tmp_path / "mount") as mount, refused:
+        os.open(mount / "a.npy", os.O_RDONLY)
+    np.testing.assert_array_equal(array[0], noise(0, 4 << 20))
 
 
 def test_only_its_own_user_can_enter_a_mount(stand_ins, pool, public_dir, second_user):

@@ -47,8 +47,6 @@ def test_no_reader_gets_zeros_for_lost_bytes_or_beside_them(bay, tmp_path):
     refused = pytest.raises(OSError, match=os.strerror(errno.EIO))
     with refused if is_lost else contextlib.nullcontext(), netCDF4.Dataset(path) as file:
         np.testing.assert_array_equal(file["sst"][LOST_STEPS[0] - 1], VALUES[LOST_STEPS[0] - 1])
-    sound = np.load(path.with_suffix("") / "sst.npy", "r")[:1000]
-    np.testing.assert_array_equal(sound, VALUES[:1000])
 
     def output(*command: object) -> str | None:
         done = subprocess.run([*map(str, command)], capture_output=True, text=True, check=False)
@@ -74,8 +72,8 @@ def test_no_reader_gets_zeros_for_lost_bytes_or_beside_them(bay, tmp_path):
     assert (output("ncdump", path) is None) == is_lost
 
 
-@pytest.mark.open_bug("USE4")
 def test_fromfile_with_no_count_gives_nothing_for_lost_bytes(bay):
+    """USE4."""
     path, is_lost = bay
     code = """if True:
         import os, sys, numpy
@@ -100,9 +98,8 @@ READER = """if True:
 """
 
 
-@pytest.mark.parametrize(
-    "fault", ["loss", "crash", "share", pytest.param("mount", marks=needs_a_standby), "control"]
-)
+@needs_a_standby
+@pytest.mark.parametrize("fault", ["loss", "crash", "share", "mount", "control"])
 def test_a_fault_under_an_open_file_gives_no_wrong_value(start_pool, tmp_path, fault):
     """Its bytes are lost, its node crashes, its user's share is full, or the mount is killed.
 
@@ -135,6 +132,40 @@ def test_a_fault_under_an_open_file_gives_no_wrong_value(start_pool, tmp_path, f
     assert said <= {"right"}
     assert "right" in said or fault != "control"
     assert reader.returncode == (0 if fault == "control" else -signal.SIGBUS)
+
+
+FROM_FILE = """if True:
+    import sys, numpy as np
+    file = open(sys.argv[1], "rb")
+    np.lib.format.read_magic(file), np.lib.format.read_array_header_1_0(file)
+    print(flush=True)
+    input()
+    print(round(np.fromfile(file, "f4").min()))
+"""
+
+
+@pytest.mark.parametrize("fault", ["loss", pytest.param("mount", marks=needs_a_standby), "control"])
+def test_fromfile_gives_nothing_after_a_fault_under_its_open_file(start_pool, tmp_path, fault):
+    """USE4."""
+    stand_ins, mount = start_pool(4), tmp_path / "mount"
+    create(stand_ins.connect(3), np.concatenate([VALUES] * 4), scratch=True)
+    serve = [COMMAND, "exec", "--node", "0", "--", COMMAND, "mount", "--foreground", mount]
+    read = [sys.executable, "-c", FROM_FILE, mount / "bay/sst.npy"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "cwd": tmp_path}
+    with contextlib.ExitStack() as stack:
+        server = stack.enter_context(subprocess.Popen(serve, env=stand_ins.env, **pipes))
+        assert "is mounted" in server.stdout.readline()
+        stack.callback(tool, "fusermount3", "-uz", mount)
+        reader = stack.enter_context(subprocess.Popen(read, **pipes))
+        reader.stdout.readline()
+        if fault == "loss":
+            stand_ins.kill(3, wipe=True)
+        elif fault == "mount":
+            server.kill()
+            server.wait()
+        printed = reader.communicate("\n")[0]
+    expected = ("280\n", 0) if fault == "control" else ("", -signal.SIGBUS)
+    assert (printed, reader.returncode) == expected
 
 
 @pytest.mark.parametrize("how", ["clean", "crash"])

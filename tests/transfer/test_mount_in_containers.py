@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from standins import COMMAND
-from transfer.mounts import mounted
+from transfer.mounts import mounted, needs_a_standby
 from transfer.test_mount_failures import READER, VALUES, create
 
 
@@ -28,6 +28,7 @@ def test_no_wrong_value_follows_a_loss(start_pool, tmp_path, within):
     assert wrong == 0
 
 
+@needs_a_standby
 @pytest.mark.parametrize("how", ["exec", ""], ids=["pid 1", "control"])
 def test_a_reader_that_no_signal_reaches_cannot_open_the_file(stand_ins, pool, tmp_path, how):
     """The mount runs in the reader's own container."""

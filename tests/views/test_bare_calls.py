@@ -56,29 +56,83 @@ def test_without_userfaultfd_drops_are_refused_on_spills_alone(run_c, taken_tib:
     assert run_c(_PRELUDE + source, taken_tib, seconds=60, **BY_SIGNAL) == ""
 
 
-@pytest.mark.open_bug("CL85", shows="often")
+RING = r"""
+    #include <linux/io_uring.h>
+    static struct io_uring_params ring_shape;
+    static int ring, entering = IORING_ENTER_GETEVENTS;
+    static char *queues;
+    static struct io_uring_sqe *entries;
+    static int make_ring(const char *kind) {
+        ring_shape.flags = strstr(kind, "polled") ? IORING_SETUP_SQPOLL : 0;
+        if ((ring = syscall(SYS_io_uring_setup, 2, &ring_shape)) < 0) return 0;
+        queues = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
+        entries = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQES);
+        return 1;
+    }
+    static void register_ring(void) {
+        struct io_uring_rsrc_update update = {.offset = -1, .data = ring};
+        EXPECT(syscall(SYS_io_uring_register, ring, IORING_REGISTER_RING_FDS, &update, 1) == 1);
+        close(ring), ring = update.offset, entering |= IORING_ENTER_REGISTERED_RING;
+    }
+    static long by_ring(long number, volatile void *start, long bytes, long how) {
+        static unsigned count;
+        if (!queues && !make_ring("open")) return -1;
+        entries->opcode = IORING_OP_MADVISE, entries->addr = (long)start;
+        entries->len = bytes, entries->fadvise_advice = how;
+        __atomic_store_n((unsigned *)(queues + ring_shape.sq_off.tail), ++count, __ATOMIC_SEQ_CST);
+        int flags = entering | IORING_ENTER_SQ_WAKEUP;
+        if (syscall(SYS_io_uring_enter, ring, 1, count, flags, 0L, 0L) < 0) return -1;
+        return ((struct io_uring_cqe *)(queues + ring_shape.cq_off.cqes))[count - 1].res;
+    }
+"""
+BY_USERFAULTFD = {"SALTPAN_HEAP": "0", "SALTPAN_FAULTS": "user"}
+
+
 @pytest.mark.parametrize(
-    "advice", [[GUARD_INSTALL, GUARD_REMOVE], [DONTNEED]], ids=["guard", "control"]
+    ("advice", "settings"),
+    [
+        ([GUARD_INSTALL, GUARD_REMOVE], BY_USERFAULTFD),
+        ([DONTNEED], BY_SIGNAL),
+        ([DONTNEED], BY_USERFAULTFD),
+    ],
+    ids=["guard", "drop without userfaultfd", "control"],
 )
-def test_advice_through_io_uring_leaves_no_old_bytes(run_c, advice: list[str]) -> None:
-    ring = r"""
-        #include <linux/io_uring.h>
-        static long by_ring(long number, volatile void *start, long bytes, long how) {
-            struct io_uring_params it = {0};
-            int ring = syscall(SYS_io_uring_setup, 1, &it), rights = PROT_READ | PROT_WRITE;
-            if (ring < 0) return -1;
-            char *queues = mmap(0, 4096, rights, MAP_SHARED, ring, IORING_OFF_SQ_RING);
-            struct io_uring_sqe *entry = mmap(0, 4096, rights, MAP_SHARED, ring, IORING_OFF_SQES);
-            entry->opcode = IORING_OP_MADVISE, entry->addr = (long)start;
-            entry->len = bytes, entry->fadvise_advice = how;
-            *(unsigned *)(queues + it.sq_off.tail) = 1;
-            EXPECT(syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, 0L, 0L) == 1);
-            return ((struct io_uring_cqe *)(queues + it.cq_off.cqes))->res;
-        }
-    """
-    source = _PRELUDE + ring + DROP.replace("bare(", "by_ring(")
-    printed = run_c(source, *advice, seconds=60, SALTPAN_HEAP="0", SALTPAN_FAULTS="user")
-    assert printed in ("zeros", "refused")
+def test_advice_through_io_uring_leaves_no_old_bytes(
+    run_c, advice: list[str], settings: dict[str, str]
+) -> None:
+    """CL85."""
+    source = _PRELUDE + RING + DROP.replace("bare(", "by_ring(")
+    if settings is BY_SIGNAL:
+        source = source.replace(", evict(spill)", "")
+    assert run_c(source, *advice, seconds=60, **settings) in ("zeros", "refused")
+
+
+OLDER_RING = r"""
+    int main(int count, char **words) {
+        dup2(1, 2), start(4096);
+        if (!make_ring(words[1])) return puts("no io_uring"), 0;
+        EXPECT(!by_ring(0, spill, 4096, MADV_NORMAL));
+        if (strstr(words[1], "registered")) register_ring();
+        int has_spilled = !!aligned_alloc(4096, SIZE);
+        printf("spilled %d, ring works %d\n", has_spilled, !by_ring(0, spill, 4096, MADV_NORMAL));
+    }
+"""
+
+
+@pytest.mark.parametrize("kind", ["open", "polled", "registered", "polled and registered"])
+@pytest.mark.parametrize("is_allowed", [False, True], ids=["by default", "allowed"])
+def test_a_process_spills_or_uses_io_uring(run_c, kind: str, is_allowed: bool) -> None:
+    """CL85. Its ring is older than its first spill."""
+    settings = BY_SIGNAL | {"SALTPAN_HEAP": "64MiB", "SALTPAN_IO_URING": "1" * is_allowed}
+    printed = run_c(_PRELUDE + RING + OLDER_RING, kind, seconds=60, **settings)
+    if printed == "no io_uring":
+        pytest.skip("this machine forbids io_uring")
+    if is_allowed:
+        assert printed == "spilled 1, ring works 1"
+    elif kind == "registered":
+        assert printed == "spilled 1, ring works 0"
+    else:
+        assert printed.endswith("set SALTPAN_IO_URING=1\nspilled 0, ring works 1")
 
 
 # Kernels before 6.13 have no guards.

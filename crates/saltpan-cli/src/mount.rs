@@ -1,16 +1,24 @@
 //! `saltpan mount` and `saltpan unmount`.
 
+use std::ffi::OsString;
 use std::io::{self, BufRead, BufReader, Read};
 use std::os::fd::AsFd;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::{ChildStdin, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::future::select_all;
-use saltpan_files::{FILESYSTEM_NAME, Mount, fail_requests};
-use tokio::signal::unix::{SignalKind, signal};
+use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use saltpan_client::Pool;
+use saltpan_files::{FILESYSTEM_NAME, Mount, Watch, fail_requests};
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+use signal_hook::iterator::{Signals, SignalsInfo};
 
+use crate::preload::set_environment;
 use crate::target::Target;
 
 const FUSERMOUNT: &str = "fusermount3";
@@ -25,6 +33,9 @@ pub struct MountArgs {
     /// Wait for the end of standard input, and then take over the FUSE device on standard output
     #[arg(long, hide = true)]
     standby: bool,
+    /// Mount only while this command runs, and fail if a read fails, even if the command hides that
+    #[arg(last = true, conflicts_with = "foreground")]
+    command: Vec<OsString>,
 }
 
 pub fn mount(target: &Target, args: &MountArgs) -> Result<()> {
@@ -38,6 +49,10 @@ pub fn mount(target: &Target, args: &MountArgs) -> Result<()> {
         Path::new("/dev/fuse").exists(),
         "there is no /dev/fuse; ask the operator to run `modprobe fuse`, or give the container `--device /dev/fuse`"
     );
+    if is_mounted(&dir)? && rustix::fs::statfs(&dir).err() == Some(Errno::NOTCONN) {
+        // Its process was killed.
+        detach(&dir)?;
+    }
     ensure!(
         !is_mounted(&dir)?,
         "{0} is mounted already; `saltpan unmount {0}` ends that",
@@ -47,7 +62,11 @@ pub fn mount(target: &Target, args: &MountArgs) -> Result<()> {
         .with_context(|| format!("cannot make the folder {}", dir.display()))?;
     let is_empty = dir.read_dir()?.next().is_none();
     ensure!(is_empty, "a mount would hide the files in {}; name an empty folder", dir.display());
-    if args.foreground { serve(target, &dir) } else { start_server(target, &dir) }
+    match args.command.split_first() {
+        Some((program, args)) => serve_command(target, &dir, Command::new(program).args(args)),
+        None if args.foreground => serve(target, &dir),
+        None => start_server(target, &dir),
+    }
 }
 
 pub fn unmount(dir: &Path) -> Result<()> {
@@ -61,43 +80,116 @@ pub fn unmount(dir: &Path) -> Result<()> {
         .map_err(|error| anyhow!("{error}; close its files and leave its folders, then try again"))
 }
 
+/// Serves the mount until it is unmounted, or a signal ends it.
 fn serve(target: &Target, dir: &Path) -> Result<()> {
-    let pool = target.connect_as_program()?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let kinds = [SignalKind::terminate(), SignalKind::interrupt(), SignalKind::hangup()];
-    let mut signals: Vec<_> =
-        runtime.block_on(async { kinds.into_iter().map(signal).collect::<io::Result<_>>() })?;
-    let mount = Mount::new(pool, dir).map_err(|error| {
-        let advice = "you must own the folder, and be allowed to open /dev/fuse";
-        anyhow!("cannot mount on {}: {}; {advice}", dir.display(), error.to_string().trim())
-    })?;
-    let _standby = start_standby(&mount, dir).context("cannot start the mount's second process")?;
-    println!("The pool is mounted on {0}. `saltpan unmount {0}` ends that.", dir.display());
+    let (pool, watch) = (target.connect_as_program()?, Arc::<Watch>::default());
+    let mut signals = Signals::new([SIGTERM, SIGINT, SIGHUP])?;
+    let mount = attach(pool, dir, &watch)?;
+    let standby = start_standby(&mount, dir, &watch)?;
+    let limit = match standby {
+        Some(_) => "",
+        None => " Before Linux 6.9, its .nc files open only with `saltpan mount DIR -- COMMAND`.",
+    };
+    println!("The pool is mounted on {0}. `saltpan unmount {0}` ends that.{limit}", dir.display());
     let dir = dir.to_owned();
     std::thread::spawn(move || {
-        runtime.block_on(select_all(signals.iter_mut().map(|it| Box::pin(it.recv()))));
-        std::process::exit(fusermount(&["-u", "-z", "--"], Some(&dir)).is_err().into());
+        signals.forever().next();
+        std::process::exit(detach(&dir).is_err().into());
     });
     Ok(mount.serve()?)
 }
 
+/// Serves the mount while a command runs, and exits with its status if every read was answered.
+/// This process is the server, so the death of the mount is a failure of the command line.
+fn serve_command(target: &Target, dir: &Path, command: &mut Command) -> Result<()> {
+    let pool = target.connect_as_program()?;
+    let watch = Arc::new(Watch { is_guarded: true.into(), ..Watch::default() });
+    // A signal that is ignored, as under `nohup`, stays so for the command.
+    let passed_on = [SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2];
+    let signals = SignalsInfo::new(passed_on.into_iter().filter(|&it| !is_ignored(it)))?;
+    let mount = attach(pool, dir, &watch)?;
+    let _standby = start_standby(&mount, dir, &Arc::default())?;
+    let server = std::thread::spawn(|| mount.serve());
+    set_environment(command, &target.environment());
+    let status = run_to_its_end(command, signals);
+    let is_there = !server.is_finished() && is_mounted(dir)?;
+    let has_lasted = is_there && rustix::fs::statfs(dir).is_ok();
+    if is_mounted(dir)? {
+        detach(dir)?;
+    }
+    let status = status?;
+    if let Some(error) = watch.failure.get() {
+        bail!("a read through the mount failed, so do not use this command's results: {error}");
+    }
+    ensure!(has_lasted, "the mount ended before the command did, so do not use its results");
+    std::process::exit(status.code().unwrap_or(128 + status.signal().unwrap_or(0)))
+}
+
+/// The command is killed if this process dies, and gets the signals that other processes send here.
+fn run_to_its_end(
+    command: &mut Command,
+    mut signals: SignalsInfo<WithRawSiginfo>,
+) -> Result<ExitStatus> {
+    signals.add_signal(SIGCHLD)?;
+    // SAFETY: it makes one system call.
+    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    let mut child = command.spawn().map_err(|error| {
+        anyhow!("cannot run {:?}: {error}; check its name and PATH", command.get_program())
+    })?;
+    loop {
+        if let Some(status) = child.try_wait()? {
+            return Ok(status);
+        }
+        // The terminal's own signals have reached the command already.
+        let sent = signals.wait().filter(|it| it.si_code <= libc::SI_USER);
+        for signal in sent.filter_map(|it| Signal::from_named_raw(it.si_signo)) {
+            let _ = kill_process(Pid::from_child(&child), signal);
+        }
+    }
+}
+
+fn is_ignored(signal: i32) -> bool {
+    // SAFETY: all zeros is a valid `sigaction`, and with no new action the call only reads the present one.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal, std::ptr::null(), &mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
+fn attach(pool: Pool, dir: &Path, watch: &Arc<Watch>) -> Result<Mount> {
+    Mount::new(pool, dir, Arc::clone(watch)).map_err(|error| {
+        let advice = "you must own the folder, and be allowed to open /dev/fuse";
+        anyhow!("cannot mount on {}: {}; {advice}", dir.display(), error.to_string().trim())
+    })
+}
+
+/// Unmounts, even if files are open.
+fn detach(dir: &Path) -> Result<()> {
+    fusermount(&["-u", "-z", "--"], Some(dir))
+}
+
 /// It takes over when the result is dropped, or this process dies. Signals for this one's group miss it.
-fn start_standby(mount: &Mount, dir: &Path) -> io::Result<Child> {
+/// The `watch` is guarded while it lives. None if the kernel allows no standby.
+fn start_standby(mount: &Mount, dir: &Path, watch: &Arc<Watch>) -> Result<Option<ChildStdin>> {
+    let Some(device) = mount.device_for_standby()? else { return Ok(None) };
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["mount", "--standby"]).arg(dir).process_group(0);
-    command.stdin(Stdio::piped()).stdout(mount.device()?).stderr(Stdio::null()).spawn()
+    command.stdin(Stdio::piped()).stdout(device).stderr(Stdio::null());
+    let mut standby = command.spawn().context("cannot start the mount's second process")?;
+    let (pipe, watch) = (standby.stdin.take(), Arc::clone(watch));
+    watch.is_guarded.store(true, Ordering::SeqCst);
+    std::thread::spawn(move || {
+        let _ = standby.wait();
+        watch.is_guarded.store(false, Ordering::SeqCst);
+    });
+    Ok(pipe)
 }
 
 /// Leaves a process behind that serves the mount, and passes on its first line or its error.
 fn start_server(target: &Target, dir: &Path) -> Result<()> {
     let mut command = Command::new(std::env::current_exe()?);
-    for (name, value) in target.environment() {
-        if value.is_empty() {
-            command.env_remove(name)
-        } else {
-            command.env(name, value)
-        };
-    }
+    set_environment(&mut command, &target.environment());
     command.args(["mount", "--foreground"]).arg(dir).process_group(0);
     let mut server =
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;

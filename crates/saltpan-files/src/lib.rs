@@ -9,4 +9,4 @@ mod mount;
 mod npy;
 
 pub use classic::{ClassicFile, untagged_json};
-pub use mount::{FILESYSTEM_NAME, Mount, fail_requests};
+pub use mount::{FILESYSTEM_NAME, Mount, Watch, fail_requests};

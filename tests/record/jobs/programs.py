@@ -93,7 +93,6 @@ def by_npy(mount: Path, draw: np.random.Generator) -> Iterator[Sighting]:
 def by_netcdf(mount: Path, draw: np.random.Generator) -> Iterator[Sighting]:
     import netCDF4
 
-    signal.signal(signal.SIGBUS, signal.SIG_IGN)  # A failed read then gives EIO, which is noted.
     with netCDF4.Dataset(mount / f"{DISTURBED}.nc") as file:
         file.set_auto_mask(False)
         for name in ("slabs", "tiles"):
@@ -106,6 +105,9 @@ WAYS = {"vindex": by_vindex, "npy": by_npy, "netcdf": by_netcdf}
 
 def reader(dir: Path, way: str, node: int, seed: int) -> None:
     """Notes each count of steps that one call, or one open file, shows."""
+    if way != "vindex":
+        # A failed read then gives EIO, which is noted.
+        signal.signal(signal.SIGBUS, signal.SIG_IGN)
     log, draw = Log(dir, f"{way}-{node}"), np.random.default_rng([seed, node])
     while not (dir / "stop").exists():
         counts: set[float] = set()

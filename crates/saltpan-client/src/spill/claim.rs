@@ -16,7 +16,7 @@ use crate::fork;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Link;
 use crate::per_process::PerProcess;
-use crate::trap::advice_filter::{refuse_drops, refuse_guards};
+use crate::trap::advice_filter::{Obstacle, protect_spills};
 use crate::{BLOCK_BYTES, Error, Pool, Result, has_ordinary_spills, lock, view};
 
 /// A fixed limit on the process's private memory, in place of the node's word: a size, or `all`.
@@ -29,6 +29,10 @@ const LIMIT_VARIABLE: &str = "SALTPAN_HEAP";
 // Unset by default: such a spill is refused a bare `madvise` that drops pages, and cannot keep a
 // protection. See journal/one-mapping.md.
 const SPILL_VARIABLE: &str = "SALTPAN_SPILL";
+/// `1` lets a process use `io_uring` and spill, on its word that it gives no memory advice through a ring.
+// Unset by default: such advice can drop a spill's page unnoticed, which then keeps its old bytes. Set it
+// for a program that does its I/O so and does not fit in memory. See journal/bug-CL85-guards.md.
+const RING_VARIABLE: &str = "SALTPAN_IO_URING";
 /// After this long the node is taken to be frozen, and its last word stands.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -37,6 +41,7 @@ struct Settings {
     socket: PathBuf,
     fixed_limit_bytes: Option<usize>,
     always_spills: bool,
+    keeps_rings: bool,
     /// It was started inside a stand-in's cap.
     is_on_stand_in: bool,
 }
@@ -86,14 +91,8 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
             Some(size.parse::<Size>().map_err(bad)?.0 as usize)
         }
     };
-    let always_spills = match std::env::var(SPILL_VARIABLE).unwrap_or_default().as_str() {
-        "" => false,
-        "always" => true,
-        other => {
-            let problem = format!("{SPILL_VARIABLE} is {other:?}; set it to always, or unset it");
-            return Err(Error::bad_value(problem));
-        }
-    };
+    let (always_spills, keeps_rings) =
+        (is_set(SPILL_VARIABLE, "always")?, is_set(RING_VARIABLE, "1")?);
     let own_socket = std::env::var_os("SALTPAN_SOCKET").map(PathBuf::from);
     let is_on_stand_in = own_socket.is_some() && std::env::var_os("SALTPAN_NODE").is_some();
     // `saltpan exec` turned huge pages off, since they fill a small cap faster than its cache can
@@ -106,8 +105,13 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
     if is_own(pool) || !claim.pool.as_ref().is_some_and(is_own) {
         claim.lower(0);
         let socket = pool.socket().into();
-        let settings =
-            Some(Arc::new(Settings { socket, fixed_limit_bytes, always_spills, is_on_stand_in }));
+        let settings = Some(Arc::new(Settings {
+            socket,
+            fixed_limit_bytes,
+            always_spills,
+            keeps_rings,
+            is_on_stand_in,
+        }));
         let limit_bytes = heap::committed_bytes() + pool.memory_bytes() as usize / 4;
         *claim = Claim { settings, pool: Some(pool.clone()), limit_bytes, ..Claim::default() };
         let _no_fork = fork::fork_state();
@@ -116,13 +120,22 @@ pub(super) fn start(pool: &Pool) -> Result<()> {
     Ok(())
 }
 
+/// Whether a variable has the one value that it may have.
+fn is_set(variable: &str, value: &str) -> Result<bool> {
+    let found = std::env::var(variable).unwrap_or_default();
+    if found.is_empty() || found == value {
+        return Ok(found == value);
+    }
+    Err(Error::bad_value(format!("{variable} is {found:?}; set it to {value}, or unset it")))
+}
+
 /// Where an allocation goes.
 pub(super) enum Place {
     /// Without a reservation, the program does what it would without saltpan.
     Heap(Option<Reservation>),
     Spill(Pool),
     /// It does not fit, and this process cannot spill.
-    Nowhere,
+    Nowhere(Obstacle),
 }
 
 /// Makes room on the heap for `bytes`, if it can.
@@ -145,10 +158,14 @@ pub(super) fn reserve(bytes: usize, may_spill: impl Fn() -> bool) -> Place {
     }
     let Some(pool) = claim.connect(settings).cloned() else { return Place::Heap(None) };
     drop(claim);
-    if (has_ordinary_spills() || settings.always_spills && refuse_drops()) && refuse_guards() {
-        return Place::Spill(pool);
+    let protected = match has_ordinary_spills() {
+        false if !settings.always_spills => Err(Obstacle::Kernel),
+        ordinary => protect_spills(ordinary, settings.keeps_rings),
+    };
+    match protected {
+        Ok(()) => Place::Spill(pool),
+        Err(obstacle) => lock(self::claim()).insist(settings, bytes, obstacle),
     }
-    lock(self::claim()).insist(settings, bytes)
 }
 
 /// Whether the process has less room than this.
@@ -189,11 +206,11 @@ impl Claim {
     }
 
     /// For an allocation that cannot spill: it may take the room that would only have made those faster.
-    fn insist(&mut self, settings: &Settings, bytes: usize) -> Place {
+    fn insist(&mut self, settings: &Settings, bytes: usize, obstacle: Obstacle) -> Place {
         if self.ask(settings, bytes, (0, 0)) {
             Place::Heap(Some(Reservation::new(bytes)))
         } else if self.was_refused || settings.fixed_limit_bytes.is_some() {
-            Place::Nowhere
+            Place::Nowhere(obstacle)
         } else {
             Place::Heap(None)
         }

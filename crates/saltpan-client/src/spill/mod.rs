@@ -16,6 +16,7 @@ pub use saltpan_proto::preload::LARGE_BYTES;
 use saltpan_proto::{PAGE_BYTES, Size};
 
 use self::claim::Place;
+use crate::trap::advice_filter::Obstacle;
 use crate::view::pins::{discard, pin, unpin};
 use crate::{Pool, Result, background, deferring_signals, fork, interposer, mapping, preload};
 use saltpan_proto::preload::Client;
@@ -66,7 +67,7 @@ pub fn allocate(
                 // With no node to spill to, the program does what it would without saltpan.
                 None => None,
             },
-            Place::Nowhere => return refuse(bytes),
+            Place::Nowhere(obstacle) => return refuse(bytes, obstacle),
         };
         let old_bytes = heap::remove(old);
         let new = on_heap();
@@ -82,14 +83,22 @@ pub fn allocate(
 }
 
 /// Fails an allocation, and says why the first time.
-fn refuse(bytes: usize) -> Address {
+fn refuse(bytes: usize, obstacle: Obstacle) -> Address {
     static HAS_TOLD: AtomicBool = AtomicBool::new(false);
     if !HAS_TOLD.swap(true, Ordering::Relaxed) {
+        let why = match obstacle {
+            Obstacle::Kernel => {
+                "without userfaultfd, its write-protection (see `saltpan doctor`) and seccomp; \
+                 allow those, or run the program on a larger node"
+            }
+            Obstacle::Ring => {
+                "in a process that uses io_uring; if it gives no memory advice that way \
+                 (IORING_OP_MADVISE), set SALTPAN_IO_URING=1"
+            }
+        };
+        let size = Size(bytes as u64);
         background::warn(&format!(
-            "an allocation of {} does not fit in memory, and cannot spill without userfaultfd, its \
-             write-protection (see `saltpan doctor`) and seccomp; allow those, or run the \
-             program on a larger node",
-            Size(bytes as u64)
+            "an allocation of {size} does not fit in memory, and cannot spill {why}"
         ));
     }
     std::ptr::null_mut()

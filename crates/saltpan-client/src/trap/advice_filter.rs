@@ -2,17 +2,20 @@
 //! would come back with its old bytes.
 //!
 //! That is `MADV_GUARD_INSTALL`, which is never reported, and without userfaultfd every other drop too.
+//! No filter sees advice that is given through `io_uring`, so such a process is refused that as well.
 //! See journal/guards.md and journal/bug-CL20-bare-drops.md.
 
+use std::fs;
 use std::mem::offset_of;
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use libc::{
     BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, c_int, c_long, seccomp_data,
     sock_filter,
 };
-use rustix::io::{Errno, Result};
+use rustix::io::Errno;
 
 use crate::mapping::{HUGE_PAGE, Mapping};
 
@@ -32,22 +35,80 @@ const ZONES: [Range<usize>; 2] = [0x41 << 40..0x50 << 40, 0x11 << 40..0x1e << 40
 /// Enough for the steps between them to grow from a huge page, and then go round a zone.
 const PLACES_TRIED: u32 = 96;
 
-/// Says whether guards are refused now, in every thread and in all future children.
-pub(crate) fn refuse_guards() -> bool {
-    let steps = || {
+const RING_CALLS: [c_long; 3] =
+    [libc::SYS_io_uring_setup, libc::SYS_io_uring_enter, libc::SYS_io_uring_register];
+
+/// Why a process cannot spill.
+#[derive(Clone, Copy)]
+pub(crate) enum Obstacle {
+    /// The kernel gives it no userfaultfd with write-protection, or no seccomp filter.
+    Kernel,
+    /// It uses `io_uring`.
+    Ring,
+}
+
+/// Has the kernel refuse every drop that it would not report, in all threads and future children.
+/// Spills that are not `ordinary` must lie where [`reserve_undroppable`] puts them.
+pub(crate) fn protect_spills(ordinary: bool, keeps_rings: bool) -> Result<(), Obstacle> {
+    let has_guards = is_offered(0, MADV_GUARD_INSTALL);
+    if (has_guards || !ordinary) && !keeps_rings {
+        refuse_rings()?;
+    }
+    let guards = || {
         let of_process = refusal(libc::SYS_process_madvise, 3, MADV_GUARD_INSTALL);
         [refusal(libc::SYS_madvise, 2, MADV_GUARD_INSTALL), of_process].concat()
     };
-    !is_offered(0, MADV_GUARD_INSTALL) || install(steps())
+    let is_done = (ordinary || refuse_drops_in(&ZONES[0])) && (!has_guards || install(guards()));
+    is_done.then_some(()).ok_or(Obstacle::Kernel)
 }
 
-/// Says whether drops are refused now, where [`reserve_undroppable`] looks first.
-pub(crate) fn refuse_drops() -> bool {
-    refuse_drops_in(&ZONES[0])
+/// All three calls fail from now on, as on a kernel without them, since a ring that is registered needs
+/// no descriptor. A ring that is in use is left working, and is an obstacle.
+fn refuse_rings() -> Result<(), Obstacle> {
+    // A forked child inherits this and the filter alike.
+    static IS_DONE: AtomicBool = AtomicBool::new(false);
+    if IS_DONE.load(Ordering::SeqCst) {
+        return Ok(());
+    }
+    // SAFETY: with no descriptor, the call does nothing.
+    let probe = unsafe { libc::syscall(libc::SYS_io_uring_enter, -1, 0, 0, 0, 0usize, 0usize) };
+    let errno = std::io::Error::last_os_error().raw_os_error();
+    if probe >= 0 || errno != Some(libc::ENOSYS) {
+        let refuse = |call: c_long| {
+            let verdict = answer(libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32);
+            [load(offset_of!(seccomp_data, nr)), branch(BPF_JEQ, call as u32, 0, 1), verdict]
+        };
+        if has_ring_descriptor() || has_polling_thread() {
+            return Err(Obstacle::Ring);
+        } else if !install(RING_CALLS.map(refuse).concat()) {
+            return Err(Obstacle::Kernel);
+        }
+    }
+    // Another thread may have made one since the first look. A ring that the kernel polls needs no call.
+    if has_ring_descriptor() || has_polling_thread() {
+        return Err(Obstacle::Ring);
+    }
+    IS_DONE.store(true, Ordering::SeqCst);
+    Ok(())
+}
+
+fn has_ring_descriptor() -> bool {
+    let ring = Path::new("anon_inode:[io_uring]");
+    any_entry("/proc/thread-self/fd", |path| fs::read_link(path).is_ok_and(|it| it == ring))
+}
+
+fn has_polling_thread() -> bool {
+    let polls =
+        |path: &Path| fs::read(path.join("comm")).is_ok_and(|it| it.starts_with(b"iou-sqp"));
+    any_entry("/proc/self/task", polls)
+}
+
+fn any_entry(folder: &str, test: impl Fn(&Path) -> bool) -> bool {
+    fs::read_dir(folder).into_iter().flatten().flatten().any(|entry| test(&entry.path()))
 }
 
 /// Reserves addresses at which the kernel refuses to drop pages.
-pub(super) fn reserve_undroppable(bytes: usize) -> Result<Mapping> {
+pub(super) fn reserve_undroppable(bytes: usize) -> Result<Mapping, Errno> {
     static NEXT: AtomicUsize = AtomicUsize::new(0);
     let reserve_in = |zone: &Range<usize>| {
         let places = zone.len().checked_sub(bytes)? / HUGE_PAGE + 1;

@@ -15,12 +15,13 @@ use fuser::{
 use parking_lot::Mutex;
 use saltpan_client::{Error, ErrorKind, Pool};
 
+use super::Watch;
 use super::file::File;
 use super::inodes::{Inode, Inodes};
 use super::lingering::LINGER;
 use super::names::{Form, Names};
 use super::read_ahead::ReadAhead;
-use super::whole_reads::WholeReads;
+use super::whole_reads::{WholeReads, is_awaited};
 
 /// An inode never changes. A name is looked up afresh each time, so that it has every commit so far.
 const ATTRIBUTES_LAST: Duration = Duration::from_secs(24 * 3600);
@@ -29,8 +30,7 @@ const UNKNOWN_INODE: INodeNo = INodeNo(u32::MAX as u64);
 
 #[derive(Clone)]
 enum Opened {
-    Array(Arc<File>),
-    Dataset(Arc<File>, Arc<WholeReads>),
+    File(Form, Arc<File>, Arc<WholeReads>),
     Folder(Arc<[(String, Form)]>),
 }
 
@@ -40,10 +40,11 @@ pub(super) struct Filesystem {
     handles: Mutex<HashMap<u64, Opened>>,
     next_handle: AtomicU64,
     read_ahead: Arc<ReadAhead>,
+    watch: Arc<Watch>,
 }
 
 impl Filesystem {
-    pub(super) fn new(pool: Pool) -> Self {
+    pub(super) fn new(pool: Pool, watch: Arc<Watch>) -> Self {
         let inodes = Arc::new(Mutex::new(Inodes::new()));
         let read_ahead = Arc::new(ReadAhead::new(pool.memory_bytes()));
         let (watched, kept) = (Arc::downgrade(&inodes), Arc::clone(&read_ahead));
@@ -59,6 +60,7 @@ impl Filesystem {
             handles: Mutex::default(),
             next_handle: 1.into(),
             read_ahead,
+            watch,
         }
     }
 
@@ -90,13 +92,11 @@ impl Filesystem {
             }
         };
         self.inodes.lock().lingering.end(thread);
-        Ok(match place.form {
-            Form::Dataset => {
-                let reads = WholeReads::of(&file, thread).map_err(errno)?;
-                Opened::Dataset(file, reads.into())
-            }
-            _ => Opened::Array(file),
-        })
+        if place.form == Form::Dataset && !self.watch.is_guarded.load(Ordering::SeqCst) {
+            return Err(Errno::EACCES);
+        }
+        let reads = WholeReads::of(&file, thread).map_err(errno)?;
+        Ok(Opened::File(place.form, file, reads.into()))
     }
 
     fn open_folder(&self, number: INodeNo) -> Result<Opened, Errno> {
@@ -109,10 +109,10 @@ impl Filesystem {
         match opened {
             Ok(opened) => {
                 let flags = match opened {
-                    Opened::Array(_) => FopenFlags::FOPEN_KEEP_CACHE,
-                    Opened::Dataset(..) => {
+                    Opened::File(Form::Dataset, ..) => {
                         FopenFlags::FOPEN_DIRECT_IO | FopenFlags::FOPEN_KEEP_CACHE
                     }
+                    Opened::File(..) => FopenFlags::FOPEN_KEEP_CACHE,
                     Opened::Folder(_) => FopenFlags::empty(),
                 };
                 let handle = self.next_handle.fetch_add(1, Ordering::Relaxed);
@@ -177,18 +177,12 @@ impl fuser::Filesystem for Filesystem {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let bytes = offset..offset + u64::from(size);
-        let read = |file| self.read_ahead.read(file, bytes.clone());
-        let opened = self.opened(handle);
-        let read = match &opened {
-            // A request with no owner fills the page cache for a mapping, and nobody may be waiting for it.
-            Some(Opened::Dataset(file, reads)) if owner.is_some() => {
-                reads.request(request.pid(), || read(file))
-            }
-            Some(Opened::Array(file) | Opened::Dataset(file, _)) => read(file),
-            _ => return reply.error(Errno::EBADF),
+        let Some(Opened::File(_, file, reads)) = self.opened(handle) else {
+            return reply.error(Errno::EBADF);
         };
-        match read {
+        let waiter = is_awaited(owner.is_some(), size).then(|| request.pid());
+        let read = || self.read_ahead.read(&file, offset..offset + u64::from(size));
+        match reads.request(waiter, &self.watch, read) {
             Ok(bytes) => reply.data(&bytes),
             Err(error) => reply.error(failure(&error)),
         }

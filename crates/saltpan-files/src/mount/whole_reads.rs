@@ -1,27 +1,27 @@
-//! Keeps libnetcdf from hiding a read that has failed.
+//! Keeps a program from carrying on after a read that has failed.
 //!
-//! It pads a short read with zeros, and the kernel makes a read short if a later page of it fails. After an
-//! error it keeps a stale buffer, from which it answers the next call without asking the file. So a netCDF
-//! file with bytes that cannot be read is not opened. A program whose file fails later gets `SIGBUS`, as it
-//! would from a mapped file or a view. One that no signal can reach may not open the file.
+//! An error is not enough. libnetcdf pads a short read with zeros, and after an error it answers from a stale
+//! buffer. `numpy.fromfile` returns uninitialised memory. So a file with bytes that cannot be read is not
+//! opened, and a program whose read fails later gets `SIGBUS`, as it would from a mapped file or a view.
+//! One that no signal can reach may not open a file.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use saltpan_client::{Error, ErrorKind, Result};
+use saltpan_proto::PAGE_BYTES;
 
+use super::Watch;
 use super::file::File;
 
 /// How long a read is tried again, as while its user's share of the node is full.
 const PATIENCE: Duration = Duration::from_secs(10);
 const TRY_EVERY: Duration = Duration::from_millis(100);
 
-/// The reads of one open file. It bypasses the page cache, so each request is for bytes that are awaited.
+/// The reads of one open file.
 #[derive(Default)]
 pub(super) struct WholeReads {
-    has_given_bytes: AtomicBool,
     /// For a program that outlives the signal.
     failure: OnceLock<Error>,
 }
@@ -33,19 +33,26 @@ impl WholeReads {
         file.check_readable().map(|()| Self::default())
     }
 
-    /// Runs a `thread`'s request, which must be answered afterwards.
-    pub(super) fn request<T>(&self, thread: u32, read: impl Fn() -> Result<T>) -> Result<T> {
-        let read = self.failure.get().cloned().map_or_else(|| patiently(read), Err);
-        match &read {
-            Ok(_) => self.has_given_bytes.store(true, Ordering::SeqCst),
-            Err(error) if self.has_given_bytes.load(Ordering::SeqCst) => {
-                self.failure.get_or_init(|| error.clone());
-                end_reader(thread);
-            }
-            Err(_) => {}
-        }
-        read
+    /// Runs a request, which must be answered afterwards. `waiter` is the thread that awaits it.
+    pub(super) fn request<T>(
+        &self,
+        waiter: Option<u32>,
+        watch: &Watch,
+        read: impl Fn() -> Result<T>,
+    ) -> Result<T> {
+        let Some(thread) = waiter else { return read() };
+        self.failure.get().cloned().map_or_else(|| patiently(read), Err).inspect_err(|error| {
+            self.failure.get_or_init(|| error.clone());
+            watch.failure.get_or_init(|| error.clone());
+            end_reader(thread);
+        })
     }
+}
+
+/// Whether the thread that caused a read request waits for it. Only a read that bypasses the page cache has
+/// an owner. Others may be read-ahead; if that fails, the kernel asks for each page alone when it is needed.
+pub(super) fn is_awaited(has_owner: bool, bytes: u32) -> bool {
+    has_owner || u64::from(bytes) <= PAGE_BYTES
 }
 
 /// Signals the program of a thread that waits for an answer, and whose id is therefore still its own.
