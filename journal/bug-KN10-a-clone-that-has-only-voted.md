@@ -1,4 +1,6 @@
-# The rest of KN10: a clone that has voted, and not yet joined (open)
+# The rest of KN10: a clone that has voted, and not yet joined
+
+Fixed since: see [clones-and-copies.md](clones-and-copies.md).
 
 **Found by** a developer (a model), as what [the fix](bug-KN10-a-replaced-voter-made-a-second-quorum.md) left.
 

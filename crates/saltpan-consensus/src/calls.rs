@@ -64,6 +64,11 @@ impl Shared {
         if !self.accept(&response.standing) || self.is_replaced(&response.standing) {
             return Err(Unreachable::Lost);
         }
+        if let Reply::Admission(_) = response.reply {
+            // A stray clone or a late message may have raised a fence against this leader.
+            let (node, instance) = (response.standing.node, response.standing.process.instance);
+            self.fences.lock().retain(|&it, fence| it != node || fence.instance == instance);
+        }
         if let Some(voter_set) = &response.voter_set {
             self.learn_voter_set(voter_set);
         }
@@ -96,10 +101,9 @@ impl Shared {
         voters
     }
 
-    /// Asks a node for its report, and for its membership too if `with_membership`.
-    pub async fn poll(&self, to: &str, with_membership: bool) -> Result<Report, Unreachable> {
-        let membership = with_membership.then(|| self.view.lock().membership.changed);
-        self.ask_for_report(to, self.poll_request(membership)).await
+    /// Asks a node for its report.
+    pub async fn poll(&self, to: &str) -> Result<Report, Unreachable> {
+        self.ask_for_report(to, self.poll_request(None)).await
     }
 
     pub async fn ask_for_report(&self, to: &str, request: Message) -> Result<Report, Unreachable> {
@@ -122,7 +126,18 @@ pub(crate) async fn poll_all(
     shared: &Shared,
     addresses: &BTreeSet<String>,
 ) -> BTreeMap<NodeId, Report> {
-    let polls = addresses.iter().map(|address| timeout(POLL_TIMEOUT, shared.poll(address, true)));
+    let membership = shared.view.lock().membership.changed;
+    ask_all(shared, addresses, &shared.poll_request(Some(membership))).await
+}
+
+/// Likewise, for this request.
+pub(crate) async fn ask_all(
+    shared: &Shared,
+    addresses: &BTreeSet<String>,
+    request: &Message,
+) -> BTreeMap<NodeId, Report> {
+    let ask = |address| timeout(POLL_TIMEOUT, shared.ask_for_report(address, request.clone()));
+    let polls = addresses.iter().map(String::as_str).map(ask);
     let reports = join_all(polls).await.into_iter().flatten().flatten();
     reports.filter(|report| !report.is_hung).map(|report| (report.sender.node, report)).collect()
 }

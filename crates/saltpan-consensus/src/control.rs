@@ -252,7 +252,7 @@ impl Control {
                 "{address} is node {other}'s address; move or drain that node first"
             )));
         }
-        match timeout(POLL_TIMEOUT, self.shared.poll(&member.address, false)).await {
+        match timeout(POLL_TIMEOUT, self.shared.poll(&member.address)).await {
             Ok(Ok(report)) if report.sender.node == node => Err(Error::bad_value(format!(
                 "node {node} still runs at {}; stop it first",
                 member.address
@@ -286,7 +286,7 @@ impl Control {
     /// Returns once another process has turned out to be this node. The caller must then exit.
     pub async fn duplicate(&self) -> DuplicateNode {
         loop {
-            let lost = self.shared.claim_lost.notified();
+            let lost = self.shared.claim_decided.notified();
             if let Some(address) = self.shared.with_claim(|claim| claim.lost_to().map(Into::into)) {
                 return DuplicateNode { node: self.shared.config.node, address };
             }

@@ -39,6 +39,10 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    pub fn has_joined_after(self, index: u64) -> bool {
+        self.joined > Some(Incarnation(index))
+    }
+
     /// Whether this record of its node is that of a later process.
     pub fn is_replaced_by(self, member: &Member) -> bool {
         member.instance != self.instance && self.joined.is_some_and(|it| member.incarnation > it)

@@ -8,7 +8,7 @@
 //! No node trusts its own disk after a restart. Its `supervisor` keeps it out of Raft until a live
 //! leader has admitted it, or a `recovery_poll` of the other nodes has shown how far its log may be
 //! behind. That poll must hear every voter, or have the operator's `consent`, which `resume` hands
-//! out. Nor does it trust that it is the only process with its id: see `identity`, `misplaced` and
+//! out. Nor does it trust that it is the only process with its id: see `identity`, `fence`, `misplaced` and
 //! `duplicates`. Nor that whoever has the pool's key has its history: see `lineage`, `rivals` and `rebuild`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -20,6 +20,7 @@ mod config;
 mod consent;
 mod control;
 mod duplicates;
+mod fence;
 mod histories;
 mod identity;
 pub mod implant;

@@ -1,6 +1,6 @@
 //! What the client, the service and the replica of one node have in common.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -13,8 +13,9 @@ use tokio::time::Instant;
 
 use crate::acceptance::Acceptance;
 use crate::consent::HeldConsent;
+use crate::fence::Fence;
 use crate::histories::Histories;
-use crate::identity::{Claim, Sender};
+use crate::identity::{Claim, Process, Sender};
 use crate::inbox::Inbox;
 use crate::misplaced::{Misplaced, explain_caller, explain_own};
 use crate::pool_view::{Members, PoolView};
@@ -79,8 +80,9 @@ pub(crate) struct Shared {
     /// See [`crate::wire::Report::has_taken_part`].
     pub has_taken_part: AtomicBool,
     claim: Mutex<Claim>,
-    /// Another process has this node's id, and this one must stop.
-    pub claim_lost: Notify,
+    /// This process has joined, or another has this node's id and this one must stop.
+    pub claim_decided: Notify,
+    pub fences: Mutex<BTreeMap<NodeId, Fence>>,
     /// Locked after `view`, if both are.
     pub misplaced: Mutex<Misplaced>,
     pub leader: Mutex<Option<Leader>>,
@@ -119,7 +121,8 @@ impl Shared {
             consent: Mutex::default(),
             has_taken_part: AtomicBool::new(false),
             claim: Mutex::new(Claim::new(host.random())),
-            claim_lost: Notify::new(),
+            claim_decided: Notify::new(),
+            fences: Mutex::default(),
             misplaced: Mutex::default(),
             host,
             network,
@@ -144,15 +147,31 @@ impl Shared {
 
     pub fn with_claim<T>(&self, use_claim: impl FnOnce(&mut Claim) -> T) -> T {
         let mut claim = self.claim.lock();
-        let result = use_claim(&mut claim);
-        if claim.lost_to().is_some() {
-            self.claim_lost.notify_waiters();
+        let state = |claim: &Claim| (claim.has_joined(), claim.lost_to().is_some());
+        let (before, result) = (state(&claim), use_claim(&mut claim));
+        if state(&claim) != before {
+            self.claim_decided.notify_waiters();
         }
         result
     }
 
+    /// Returns once this process has joined the pool.
+    pub async fn joined(&self) {
+        loop {
+            let decided = self.claim_decided.notified();
+            if self.claim.lock().has_joined() {
+                return;
+            }
+            decided.await;
+        }
+    }
+
+    pub fn process(&self) -> Process {
+        self.claim.lock().process
+    }
+
     pub fn instance(&self) -> u64 {
-        self.claim.lock().process.instance
+        self.process().instance
     }
 
     pub fn sender(&self) -> Sender {
@@ -222,7 +241,7 @@ impl Shared {
 
     pub fn standing(&self) -> Standing {
         let leads = self.replica.lock().role.leader;
-        let process = self.claim.lock().process;
+        let process = self.process();
         let view = self.view.lock();
         Standing { leads, process, ..self.histories.lock().standing(&self.config, &view) }
     }
@@ -258,6 +277,7 @@ impl Shared {
         }
         if matches!(ruling, Ruling::Follow(_) | Ruling::Halt) {
             *self.leader.lock() = None;
+            self.fences.lock().clear();
             self.news.notify_one();
             self.history_changed.notify_one();
         }

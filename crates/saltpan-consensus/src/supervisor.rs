@@ -13,7 +13,7 @@ use saltpan_proto::{NodeId, codec};
 use saltpan_runtime::Disk;
 use tokio::time::{Instant, sleep};
 
-use crate::calls::{GRACE_PERIOD, poll_all};
+use crate::calls::{GRACE_PERIOD, ask_all, poll_all};
 use crate::client::admission;
 use crate::promise::Promise;
 use crate::rebuild::{self, Order};
@@ -23,7 +23,7 @@ use crate::rivals::HALTED;
 use crate::shared::{ReplicaStatus, Shared};
 use crate::store::{Aside, Contents, Store, StoreError, recover, set_aside};
 use crate::voter_set::list;
-use crate::wire::{LogState, Record, Report};
+use crate::wire::{Call, LogState, Record, Report};
 use crate::{Position, renumbering};
 
 const RETRY_FLASH_AFTER: Duration = Duration::from_secs(1);
@@ -107,9 +107,7 @@ pub(crate) async fn read_notes(shared: &Shared, disk: &dyn Disk) -> Option<Order
 /// Ends a renumbering once the directory's own record has taken over. The first leader logs the list
 /// before it lets any node join.
 pub(crate) async fn end_renumbering(shared: Arc<Shared>, disk: Arc<dyn Disk>) {
-    while !shared.with_claim(|claim| claim.has_joined()) {
-        sleep(POLL_PAUSE).await;
-    }
+    shared.joined().await;
     shared.view.lock().set_renumbering(None);
     let logged = shared.view.lock().membership.changed;
     while *shared.saved_membership.lock() < logged || renumbering::remove(&*disk).await.is_err() {
@@ -165,10 +163,15 @@ async fn serve_once(
         let view = shared.view.lock();
         committed.epoch() != view.committed.epoch() || log.contents.is_forked_from(view.history())
     };
+    // The voters that commit the admission then refuse the process that this one replaces.
+    let admitted = async {
+        shared.joined().await;
+        admission(shared, committed).await
+    };
     let (conditions, diverged, is_resumed) = tokio::select! {
         biased;
         () = shared.history_changed.notified() => return Ok(()),
-        admission = admission(shared, committed) => {
+        admission = admitted => {
             if !admission.is_in_voter_set {
                 let is_replaced =
                     admission.diverged || opened.as_ref().is_some_and(is_of_another_history);
@@ -283,19 +286,26 @@ async fn take_round(
 ) -> Option<Verdict> {
     let votes = || shared.view.lock().voter_set.votes(shared.config.node);
     let voters = shared.view.lock().voter_addresses();
-    *reports = poll_all(shared, &voters).await;
+    let (sender, membership) = (shared.sender(), shared.view.lock().membership.changed);
+    let request = shared.request(Call::RecoveryPoll { sender, membership });
+    *reports = ask_all(shared, &voters, &request).await;
     let is_live = RecoveryPoll { view: &shared.view.lock(), reports }.has_live_quorum();
     *live_quorum_since = is_live.then(|| live_quorum_since.unwrap_or_else(Instant::now));
     if !votes() || live_quorum_since.is_some_and(|since| since.elapsed() < GRACE_PERIOD) {
         return None;
     }
     reports.extend(poll_all(shared, &(&shared.all_addresses() - &voters)).await);
+    let has_joined = shared.with_claim(|claim| claim.has_joined());
     let (sender, view) = (shared.sender(), &*shared.view.lock());
     let may_vote = view.voter_set.votes(sender.node) && view.admits(sender.node, &sender.address);
     drop_failed_logs(view, reports);
     let poll = RecoveryPoll { view, reports };
     may_vote.then(|| match poll.verdict() {
         wait @ Verdict::Wait(_) => wait,
+        // No fence stands where a leader is heard, so only a `Join` shuts out an earlier process.
+        _ if poll.hears_leader() && !has_joined => {
+            Verdict::Wait("a restarted voter is waiting to join the pool".into())
+        }
         resume => other_history(shared, &poll)
             .or_else(|| poll.lacks_consent(shared.consent.lock().lost(&view.voter_set.lineage)))
             .map_or(resume, Verdict::Wait),

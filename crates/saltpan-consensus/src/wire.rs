@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Position;
 use crate::consent::Consent;
+use crate::fence::Fence;
 use crate::identity::Sender;
 use crate::match_indexes::MatchIndexes;
 use crate::misplaced::Refusal;
@@ -116,6 +117,11 @@ pub(crate) enum Call {
     },
     /// Answered with `Saved` once this version of the membership, or a later one, is synced.
     SaveMembership(Version),
+    /// A `Poll` on whose answers the asker may start a replica. It raises a [`Fence`].
+    RecoveryPoll {
+        sender: Sender,
+        membership: Version,
+    },
 }
 
 /// The asker will use the answer only if these nodes, at these addresses, are still in this term.
@@ -224,6 +230,10 @@ pub(crate) struct Envelope {
     /// The last entry that the sender knows four nodes to have recorded.
     pub recorded: u64,
     pub messages: Vec<Bytes>,
+    /// The floor with which the sender's replica started.
+    pub min_last: Position,
+    /// The one that the sender has for the receiver's node.
+    pub fence: Option<Fence>,
 }
 
 /// The leader's answer to [`Call::Admit`].

@@ -167,7 +167,7 @@ fn probe_leader(cx: &Context, raft: &RaftNode) {
     let Some(leader) = raft.leader() else { return };
     let Some(address) = cx.shared.address_of(leader) else { return };
     cx.spawn(|shared| async move {
-        let is_gone = match timeout(PROBE_TIMEOUT, shared.poll(&address, false)).await {
+        let is_gone = match timeout(PROBE_TIMEOUT, shared.poll(&address)).await {
             Ok(Ok(report)) => report.activity != Activity::Leading,
             Ok(Err(unreachable)) => unreachable == Unreachable::NotSent,
             Err(_) => false,

@@ -155,7 +155,7 @@ impl Replica {
         }
     }
 
-    /// Whether the node knows of a history that this log is not part of.
+    /// Whether the node knows of a history that this log is not part of, or of a process in its place.
     fn is_superseded(&self) -> bool {
         let Self { cx, raft, state, .. } = self;
         let view = cx.shared.view.lock();
@@ -168,6 +168,7 @@ impl Replica {
             || own.is_forked_from(view.history())
             || leads_old_log
             || view.voter_set.lineage.has_written_off(cx.node(), raft.last().max(raft.min_last))
+            || self.transport.is_displaced
             || cx.shared.is_halted()
     }
 

@@ -31,6 +31,8 @@ pub(super) struct Transport {
     peers: BTreeMap<NodeId, Peer>,
     /// When each replica that has not answered its entries was last sent more all the same.
     retried_at_tick: BTreeMap<NodeId, u64>,
+    /// Another process of this node has held a recovery poll since this replica started.
+    pub is_displaced: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -45,7 +47,7 @@ struct Peer {
 impl Transport {
     pub fn new(cx: &Context) -> Self {
         let run = cx.shared.host.random() | 1;
-        Self { run, peers: BTreeMap::new(), retried_at_tick: BTreeMap::new() }
+        Self { run, peers: BTreeMap::new(), retried_at_tick: BTreeMap::new(), is_displaced: false }
     }
 
     pub fn heard_at_tick(&self, node: NodeId) -> u64 {
@@ -77,6 +79,11 @@ impl Transport {
         // Its sender may have been replaced while the message waited in the queue.
         let is_fenced = !cx.shared.view.lock().admits(envelope.from.node, &envelope.from.address);
         if envelope.epoch != raft.min_last.epoch() || is_fenced {
+            return None;
+        }
+        self.is_displaced |=
+            envelope.fence.is_some_and(|fence| fence.stops(cx.shared.process(), raft.min_last));
+        if self.is_displaced {
             return None;
         }
         let from = raft_id(envelope.from.node);
@@ -185,6 +192,8 @@ impl Transport {
             match_indexes: raft.leads().then_some(raft.match_indexes),
             recorded: raft.recorded,
             messages,
+            min_last: raft.min_last,
+            fence: cx.shared.fences.lock().get(&to).copied(),
         };
         Some(Outgoing { address, request: cx.shared.request(Call::Raft(envelope)) })
     }

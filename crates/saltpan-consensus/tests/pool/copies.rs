@@ -398,46 +398,68 @@ fn a_node_that_is_added_to_a_renumbered_copy_joins_that_and_not_the_original() {
     });
 }
 
-/// A frozen voter's clone commits with two voters, and the original then wakes beside the other two.
-fn part_a_clone_from_its_original(has_joined: bool) {
-    World::run(0, async |world| {
+/// The clone of `twin` commits with the `near` voters. The original then wakes beside the others.
+async fn part_a_clone_from_its_original(
+    pool: &mut Pool,
+    (twin, near): (usize, [usize; 2]),
+    wake_original: impl FnOnce(&mut Pool),
+) {
+    let others = pool.all_but(&[twin, near[0], near[1]]);
+    for near in [near[0], near[1], twin] {
+        others.iter().for_each(|&far| pool.network.cut(&address(near), &address(far)));
+    }
+    let deadline = pool.world.now() + seconds(10);
+    let name = loop {
+        match pool.write(near[0], seconds(1)).await {
+            Ok(name) => break name,
+            Err(why) => assert!(pool.world.now() < deadline, "{why}"),
+        }
+        sleep(seconds(1) / 20).await;
+    };
+    near.into_iter().for_each(|node| pool.kill(node));
+    for &far in &others {
+        pool.network.set_cut(&address(twin), &address(far), false);
+        pool.network.set_cut(&address(far), &address(twin), false);
+    }
+    wake_original(pool);
+    let ask = async |it: Agent| {
+        it.control.ask(Query::Array { name }, Freshness::Newest, seconds(8)).await
+    };
+    let answer = pool.on(others[0], ask).await;
+    assert!(
+        !matches!(answer, Err(Error { kind: ErrorKind::NotFound, reason: None, .. })),
+        "a confirmed array is missing at Newest"
+    );
+}
+
+/// KN10. The partition begins the moment that the clone votes, however long it takes to join.
+#[test]
+fn a_voter_makes_no_quorum_once_its_clone_votes() {
+    for_seeds(0..12, async |world| {
         let mut pool = Pool::up(world, 5).await;
         let leader = pool.leader().unwrap();
-        let [twin, follower, others @ ..] = &pool.all_but(&[leader])[..] else { panic!() };
-        pool.slow_to_join.push(*twin);
-        let wake_original = pool.start_clone(*twin);
-        pool.await_that(seconds(2), "the clone votes", || pool.voters().contains(twin)).await;
-        if has_joined {
-            pool.await_health(seconds(10)).await;
-        }
-        for near in [leader, *follower, *twin] {
-            others.iter().for_each(|&far| pool.network.cut(&address(near), &address(far)));
-        }
-        let name = pool.write(leader, seconds(1)).await.unwrap();
-        [leader, *follower].into_iter().for_each(|node| pool.kill(node));
-        for &far in others {
-            pool.network.set_cut(&address(*twin), &address(far), false);
-            pool.network.set_cut(&address(far), &address(*twin), false);
-        }
-        wake_original(&mut pool);
-        let ask = async |it: Agent| {
-            it.control.ask(Query::Array { name }, Freshness::Newest, seconds(8)).await
-        };
-        let answer = pool.on(others[0], ask).await;
-        assert!(
-            !matches!(answer, Err(Error { kind: ErrorKind::NotFound, reason: None, .. })),
-            "a confirmed array is missing at Newest"
-        );
+        let [twin, follower, ..] = pool.all_but(&[leader])[..] else { panic!() };
+        pool.slow_to_join.insert(twin, seconds([0, 3, 7][pool.rng.index(3)]));
+        let wake_original = pool.start_clone(twin);
+        pool.await_that(seconds(12), "the clone votes", || pool.voters().contains(&twin)).await;
+        part_a_clone_from_its_original(&mut pool, (twin, [leader, follower]), wake_original).await;
     });
 }
 
+/// KN10. With no leader the clone votes before it can join, and the far voters never hear of a `Join`.
 #[test]
-fn a_voter_makes_no_quorum_once_its_clone_has_joined() {
-    part_a_clone_from_its_original(true);
-}
-
-#[test]
-#[should_panic(expected = "is missing at Newest")] // Known issue KN10.
-fn nor_does_it_if_its_clone_has_only_voted() {
-    part_a_clone_from_its_original(false);
+fn nor_does_it_if_its_clone_entered_a_start_with_no_leader() {
+    for_seeds(0..12, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let [twin, one, other] = pool.choose(3, pool.all())[..] else { panic!() };
+        pool.slow_to_join.insert(twin, seconds(60));
+        pool.nodes[twin].host.pause();
+        let restarted = if pool.rng.percent(50) { pool.all_but(&[twin]) } else { vec![one, other] };
+        restarted.into_iter().for_each(|node| pool.start(node));
+        sleep(seconds(2)).await;
+        let wake_original = pool.start_clone(twin);
+        let all_vote = || [twin, one, other].iter().all(|node| pool.voters().contains(node));
+        pool.await_that(seconds(12), "the clone votes", all_vote).await;
+        part_a_clone_from_its_original(&mut pool, (twin, [one, other]), wake_original).await;
+    });
 }

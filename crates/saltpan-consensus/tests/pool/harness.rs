@@ -1,7 +1,7 @@
 //! A pool of simulated nodes, and the faults that can be done to it.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -69,8 +69,8 @@ pub struct Pool {
     pub seeds: usize,
     /// Where each node will next start.
     pub addresses: Vec<String>,
-    /// These will wait three seconds before they join. They vote meanwhile.
-    pub slow_to_join: Vec<usize>,
+    /// These will wait so long before they join.
+    pub slow_to_join: BTreeMap<usize, Duration>,
     /// Node K is in domain K % this.
     domains: usize,
 }
@@ -98,7 +98,7 @@ impl Pool {
             last_wait: RefCell::default(),
             seeds: size.min(VOTERS),
             addresses: (0..size).map(address).collect(),
-            slow_to_join: Vec::new(),
+            slow_to_join: BTreeMap::new(),
             domains,
         };
         let founder = &pool.nodes[0];
@@ -131,7 +131,7 @@ impl Pool {
             last_wait: RefCell::default(),
             seeds: self.seeds,
             addresses: self.addresses.iter().map(|address| format!("copy-of-{address}")).collect(),
-            slow_to_join: Vec::new(),
+            slow_to_join: BTreeMap::new(),
             domains: self.domains,
         }
     }
@@ -179,7 +179,7 @@ impl Pool {
         let (host, network) = (fake.host(), self.network.attach(&fake, &config.address));
         let (disk, slot) = (self.nodes[node].disk.mount(&fake), Arc::<Mutex<_>>::default());
         let domain = format!("rack-{}", node % self.domains);
-        let is_slow = self.slow_to_join.contains(&node);
+        let delay = self.slow_to_join.get(&node).copied();
         (self.nodes[node].agent, self.nodes[node].host) = (slot.clone(), fake);
         host.clone().spawn(async move {
             let control =
@@ -187,8 +187,8 @@ impl Pool {
             let agent = Agent::new(config.node, control, host.clone(), ledger);
             let lease = agent.clone().hold_lease(config.address, domain);
             host.spawn(async move {
-                if is_slow {
-                    sleep(seconds(3)).await;
+                if let Some(delay) = delay {
+                    sleep(delay).await;
                 }
                 lease.await;
             });

@@ -306,7 +306,7 @@ async fn move_with_seeds_that_join_first(world: World, seeds: usize) -> Pool {
     let (all, first) = (pool.all(), Vec::from_iter(0..seeds));
     let late = pool.all_but(&[first.clone(), pool.voters()].concat());
     stop_and_move(&mut pool, &all).await;
-    (pool.seeds, pool.slow_to_join) = (seeds, pool.all_but(&first));
+    (pool.seeds, pool.slow_to_join) = (seeds, three_seconds_each(pool.all_but(&first)));
     pool.start_all(pool.all_but(&late)).await;
     let has_joined = |&seed: &usize| pool.agent(seed).is_some_and(|it| it.next_txn().is_some());
     pool.await_that(seconds(30), "the seeds join", || first.iter().all(has_joined)).await;
@@ -330,7 +330,7 @@ fn a_move_goes_on_after_a_power_cut_at_any_point() {
         let mut pool = Pool::up(world, 7).await;
         let all = pool.all();
         stop_and_move(&mut pool, &all).await;
-        pool.slow_to_join = pool.choose(pool.rng.index(7), all);
+        pool.slow_to_join = three_seconds_each(pool.choose(pool.rng.index(7), all));
         for _ in 0..3 {
             pool.start_all(pool.all()).await;
             sleep(pool.rng.millis(0..2000)).await;
@@ -359,4 +359,8 @@ fn a_seed_that_has_joined_first_does_not_join_a_copy() {
         sleep(seconds(15)).await;
         assert!(pool.write(0, seconds(2)).await.is_err(), "it writes to the copy");
     });
+}
+
+fn three_seconds_each(nodes: Vec<usize>) -> std::collections::BTreeMap<usize, std::time::Duration> {
+    nodes.into_iter().map(|node| (node, seconds(3))).collect()
 }

@@ -48,7 +48,7 @@ impl Prober {
 /// which it ended the leases of three sound nodes would call their bytes lost.
 async fn is_gone(shared: &Shared, address: &str) -> bool {
     let started = Instant::now();
-    match shared.poll(address, false).await {
+    match shared.poll(address).await {
         Err(Unreachable::NotSent) => {}
         Err(Unreachable::Lost) if started.elapsed() >= PROBE_SILENCE => {}
         _ => return false,
