@@ -1,6 +1,6 @@
 # REC31: a copy captures a node that lacks some members
 
-**Open.** Found by a developer (a model), from one failure of `test_a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_since` under heavy load.
+**Fixed since:** see [clones-and-copies.md](clones-and-copies.md). Found by a developer (a model), from one failure of `test_a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_since` under heavy load.
 
 **How it showed.** The original's node that the copy lacked had the copy's addresses on record, and refused its own voters. When this is forced, the node also answers reads with the copy's values.
 It saves the copy's newest commit too, so the original's voters take their disks for old ones: "version 111 was committed, but the voters that answer have it only up to 40".

@@ -85,7 +85,8 @@ def test_a_node_is_moved_once_it_has_stopped_and_up_starts_it_there(start_pool):
 
 def test_renumber_refuses_a_running_node_and_a_list_that_cannot_be_right(start_pool):
     stand_ins = filled(start_pool, 2)
-    renumber = ["renumber", "--config", stand_ins.dir / "conf/node-0.toml"]
+    renumber = ["renumber", "--new-key", "--config", stand_ins.dir / "conf/node-0.toml"]
+    key = (stand_ins.dir / "key").read_bytes()
     first, second = (f"{node}={address_of(stand_ins, node)}" for node in range(2))
     assert "a running node has it" in refusal(stand_ins, *renumber, first, second)
     stand_ins.command("down")
@@ -94,7 +95,28 @@ def test_renumber_refuses_a_running_node_and_a_list_that_cannot_be_right(start_p
     assert "twice" in refusal(stand_ins, *renumber, first, f"1{first[1:]}")
     assert "not an address" in refusal(stand_ins, *renumber, first, "1=other")
     assert not list(stand_ins.dir.glob("node-*/directory/directory-renumbered"))
+    assert (stand_ins.dir / "key").read_bytes() == key
     assert "leaves out 1 member (1)" in stand_ins.command(*renumber, first).stdout
+    stand_ins.up()
+    check_serves(stand_ins, 1)
+
+
+def test_renumber_needs_a_key_that_was_made_for_its_list(start_pool):
+    """REC31. A key that was rotated while the pool was stopped may be the original's too."""
+    stand_ins = filled(start_pool, 2)
+    stand_ins.command("down")
+    addresses = [f"{node}={address_of(stand_ins, node)}" for node in range(2)]
+    first, second = (
+        ["renumber", "--config", stand_ins.dir / f"conf/node-{n}.toml"] for n in (0, 1)
+    )
+    stand_ins.command("key", "rotate")
+    stand_ins.command("key", "retire", "--force")
+    assert "add --new-key" in refusal(stand_ins, *first, *addresses)
+    assert not list(stand_ins.dir.glob("node-*/directory/directory-renumbered"))
+    assert "is new; copy it" in stand_ins.command(*first, "--new-key", *addresses).stdout
+    assert "add --new-key" in refusal(stand_ins, *second, addresses[1])
+    stand_ins.command(*second, *reversed(addresses))
+    assert "is new" not in stand_ins.command(*second, "--new-key", *addresses).stdout
     stand_ins.up()
     check_serves(stand_ins, 1)
 

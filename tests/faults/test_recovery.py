@@ -192,7 +192,7 @@ def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
 
 @contextlib.contextmanager
 def copy_of(original: Cluster, nodes: list[int]) -> Iterator[Cluster]:
-    """These nodes' disks and the key on other machines, which have their own addresses and seeds.
+    """These nodes' disks and a new key on other machines, which have their own addresses and seeds.
     At worst, the list of addresses has the original's for the nodes that the copy lacks."""
     other = copy.copy(original)
     other.dir, other._processes = original.dir.with_name(f"{original.dir.name}-copy"), {}
@@ -206,7 +206,8 @@ def copy_of(original: Cluster, nodes: list[int]) -> Iterator[Cluster]:
         ]
         for node in nodes:
             config = other.dir / "conf" / f"node-{node}.toml"
-            subprocess.run([other.command, "renumber", "--config", config, *addresses], check=True)
+            renumber = [other.command, "renumber", "--config", config, *addresses]
+            subprocess.run(renumber + ["--new-key"] * (node == nodes[0]), check=True)
         yield other
     finally:
         other.stop()
@@ -267,11 +268,10 @@ def test_a_copy_that_restarts_does_not_capture_an_original_that_has_not_run_sinc
         assert not differences(contents(original, missing, saved), saved)
 
 
-@pytest.mark.open_bug("REC31", shows="often")
 @pytest.mark.parametrize("case", ["missed a new node", "saved no members", "control"])
 def test_a_copy_does_not_capture_a_node_that_lacks_some_members(case):
-    """The node refuses only the callers whose addresses it has on record. In the control, the copy
-    is given no address for it."""
+    """REC31. The node cannot tell the copy's nodes by their addresses, but they lack its key. In
+    the control, the copy is given no address for it."""
     with machines(7, later=frozenset([6])) as original:
         saved = noise(0, 100)
         store(original, 0, "a", saved)
@@ -288,7 +288,9 @@ def test_a_copy_does_not_capture_a_node_that_lacks_some_members(case):
             for node in copied if case == "control" else []:
                 config = trial.dir / "conf" / f"node-{node}.toml"
                 addresses = [f"{it}={trial.address(it)}" for it in copied]
-                subprocess.run([COMMAND, "renumber", "--config", config, *addresses], check=True)
+                subprocess.run(
+                    [COMMAND, "renumber", "--new-key", "--config", config, *addresses], check=True
+                )
             trial.start(*copied)
             for node in copied:
                 once_available(lambda: store(trial, node, "a", noise(1, 100)))  # noqa: B023

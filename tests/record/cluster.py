@@ -194,6 +194,7 @@ class Cluster:
         addresses = [f"{n}={self.address(n)}:7461" for n in self.nodes]
         for n in self.nodes:
             command = [self.command, "renumber", "--config", self.dir / f"conf/node-{n}.toml"]
+            command += ["--new-key"] * (n == self.nodes[0])
             subprocess.run([*command, *addresses], check=True, stdout=subprocess.DEVNULL)
 
     def set_seeds(self, seeds):

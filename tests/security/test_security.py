@@ -613,7 +613,7 @@ def test_no_user_can_take_the_port_of_a_node_that_is_installed_as_shipped(start_
     config = stand_ins.dir / "conf/node-0.toml"
     stand_ins.kill(0)
     config.write_text(re.sub(r"127\.0\.0\.1:\d+", f"{host}:{port}", config.read_text()))
-    stand_ins.command("renumber", "--config", config, f"0={host}:{port}")
+    stand_ins.command("renumber", "--new-key", "--config", config, f"0={host}:{port}")
     assert as_user(None)(f"socket.create_server({host, port})") == "PermissionError"
 
     def granted(setting):

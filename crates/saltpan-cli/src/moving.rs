@@ -1,5 +1,8 @@
 //! The two ways to change addresses: `move-node` while the directory runs, and `renumber` while the
 //! whole pool is stopped.
+//!
+//! A pool that is renumbered may be a copy, whose original still exists. So it needs a key that was
+//! made for its list of addresses, and no node of the one can then talk to a node of the other.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -18,6 +21,9 @@ pub struct RenumberArgs {
     /// This stopped node's configuration, with its new `address` and `seeds`
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// On the first machine only: replace the pool's key. Then copy its file to the others
+    #[arg(long)]
+    new_key: bool,
     /// Every node's address, also of those that keep theirs. Give each node the same list
     #[arg(required = true, value_name = "K=ADDRESS", value_parser = node_and_address)]
     addresses: Vec<(NodeId, String)>,
@@ -41,7 +47,7 @@ pub fn move_node(target: &Target, node: NodeId, address: &str) -> Result<()> {
     Ok(())
 }
 
-pub fn renumber(RenumberArgs { config, addresses: given }: &RenumberArgs) -> Result<()> {
+pub fn renumber(RenumberArgs { config, new_key, addresses: given }: &RenumberArgs) -> Result<()> {
     let (node, addresses) = (Config::load(config)?, Addresses::from_iter(given.iter().cloned()));
     ensure!(
         BTreeSet::from_iter(addresses.values()).len() == given.len(),
@@ -54,6 +60,9 @@ pub fn renumber(RenumberArgs { config, addresses: given }: &RenumberArgs) -> Res
         node.address,
         config.display()
     );
+    // This turns down a node that runs, or another node's directory, before the key is touched.
+    saltpan_node::inspect(&node)?;
+    require_key_for(&node, &addresses, *new_key)?;
     saltpan_node::renumber(&node, &addresses)?;
     println!(
         "node {} has the addresses of {}; do the same on each of them, and then start them all",
@@ -68,5 +77,23 @@ pub fn renumber(RenumberArgs { config, addresses: given }: &RenumberArgs) -> Res
             list("member", &left_out)
         );
     }
+    Ok(())
+}
+
+/// A key that is for these addresses already is kept, so the command can be repeated.
+fn require_key_for(node: &Config, addresses: &Addresses, may_replace: bool) -> Result<()> {
+    let (key, path) = (node.load_key()?, node.key.display());
+    let occasion: String = addresses.iter().map(|(id, at)| format!("{id}={at} ")).collect();
+    if key.is_for(&occasion) {
+        return Ok(());
+    }
+    ensure!(
+        may_replace,
+        "nothing was changed: {path} was not made for this list, so the machines at the old \
+         addresses may have it too; add --new-key on one machine, and copy its {path} to the others"
+    );
+    let replaced = key.replaced_for(&occasion).replace(&node.key);
+    replaced.with_context(|| format!("cannot replace {path}"))?;
+    println!("{path} is new; copy it to every other machine of the list, and replace its backup");
     Ok(())
 }

@@ -35,6 +35,16 @@ impl PoolKey {
         Self { pool: self.pool, current: random_secret(), previous: Some(self.current) }
     }
 
+    /// The same pool's key with a new secret alone, which shows that it was made for this `occasion`.
+    pub fn replaced_for(&self, occasion: &str) -> Self {
+        Self { pool: self.pool, current: stamped(random_secret(), occasion), previous: None }
+    }
+
+    /// Whether it is what [`Self::replaced_for`] gave for this `occasion`.
+    pub fn is_for(&self, occasion: &str) -> bool {
+        self.previous.is_none() && stamped(self.current, occasion) == self.current
+    }
+
     /// The key with its newest secret alone.
     pub fn without_previous(&self) -> Self {
         Self { previous: None, ..self.clone() }
@@ -123,6 +133,15 @@ fn random_secret() -> Secret {
     secret
 }
 
+/// The stamp is part of the secret, so a rotation ends it, and the file needs no line for it.
+fn stamped(mut secret: Secret, occasion: &str) -> Secret {
+    const STAMP_BYTES: usize = 8;
+    secret[..STAMP_BYTES].fill(0);
+    let stamp = derive(&secret, occasion);
+    secret[..STAMP_BYTES].copy_from_slice(&stamp[..STAMP_BYTES]);
+    secret
+}
+
 fn derive(secret: &Secret, purpose: &str) -> [u8; 32] {
     let key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, secret);
     *ring::hmac::sign(&key, purpose.as_bytes()).as_ref().first_chunk().expect("a tag has 32 bytes")
@@ -139,6 +158,15 @@ fn sync_folder_of(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_replaced_key_is_for_its_occasion_alone_and_shares_no_secret() {
+        let old = PoolKey::generate().rotated();
+        let new = old.replaced_for("a move");
+        assert!(new.is_for("a move") && !new.is_for("a copy") && !old.is_for("a move"));
+        assert!(!new.rotated().is_for("a move") && new.pool == old.pool);
+        assert!(new.secrets().all(|secret| old.secrets().all(|it| it != secret)));
+    }
 
     #[test]
     fn no_part_of_a_rotated_keys_file_is_another_key_of_that_pool() {
