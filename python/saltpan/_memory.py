@@ -1,6 +1,7 @@
 """How much memory this process may use."""
 
 import functools
+import itertools
 import math
 import os
 from collections.abc import Iterator
@@ -15,7 +16,8 @@ from saltpan.account import format_bytes
 SLAB_BYTES = 1 << 19
 """A few arrays of this size are never spilled, so large jobs are done in such pieces."""
 
-_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}
+# Beyond `memory.high`, the kernel all but stops a program whose memory it cannot reclaim.
+_LIMIT_FILES = {"": ("memory.max", "memory.high"), "memory": ("memory.limit_in_bytes",)}
 
 
 def empty_copy(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
@@ -43,12 +45,10 @@ def _machine_bytes() -> int:
 def _cgroup_limits() -> Iterator[int]:
     for line in _read(Path("/proc/self/cgroup")).splitlines():
         _, controller, group = line.split(":", 2)
-        if controller in _LIMIT_FILES:
-            own = Path(group.lstrip("/"))
-            for level in (own, *own.parents):
-                limit = _read(Path("/sys/fs/cgroup", controller, level, _LIMIT_FILES[controller]))
-                if limit.isdigit():
-                    yield int(limit)
+        own = Path(group.lstrip("/"))
+        for level, file in itertools.product((own, *own.parents), _LIMIT_FILES.get(controller, ())):
+            if (limit := _read(Path("/sys/fs/cgroup", controller, level, file))).isdigit():
+                yield int(limit)
 
 
 def _read(path: Path) -> str:

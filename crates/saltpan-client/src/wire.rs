@@ -129,7 +129,8 @@ pub(crate) fn greet_with(path: &Path, call: Call, wait_limit: WaitLimit) -> Resu
                 Error::permission_denied(format!("{problem}; ask the pool's operator for access"))
             }
             _ if path == Path::new(SYSTEM_SOCKET) => Error::unavailable(format!(
-                "{problem}; start this machine's node, or set SALTPAN_POOL to a pool from `saltpan up`"
+                "{problem}; start this machine's node, or set SALTPAN_POOL to a pool from `saltpan up`; \
+                 a container needs the socket's folder, as with `apptainer exec --bind /run/saltpan`"
             )),
             _ => Error::unavailable(format!("{problem}; start it with `saltpan up`")),
         }

@@ -9,21 +9,28 @@ use saltpan_proto::Size;
 
 use super::Finding::{self, Broken, Good, Warning};
 
-/// The first to let unprivileged programs use userfaultfd, for their own faults.
-const LEAST_KERNEL: (u32, u32) = (5, 11);
+/// From this kernel on, any program may use userfaultfd for its own faults, whatever the sysctl says.
+const OWN_FAULTS_SINCE: (u32, u32) = (5, 11);
 const LEAST_MAPPINGS: u64 = 65_530;
 /// Four lanes each way to each of 1,024 peers, and as many again for programs and files.
 const LEAST_OPEN_FILES: u64 = 16_384;
 
 pub fn kernel() -> Finding {
-    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    let sysctl = fs::read_to_string("/proc/sys/vm/unprivileged_userfaultfd").unwrap_or_default();
+    judge_kernel(&rustix::system::uname().release().to_string_lossy(), &sysctl)
+}
+
+/// It holds for other users too, as [`userfaultfd`] does not when root asks.
+fn judge_kernel(release: &str, unprivileged_userfaultfd: &str) -> Finding {
     let mut numbers = release.split(['.', '-']).map(|number| number.parse().unwrap_or(0));
-    if (numbers.next().unwrap_or(0), numbers.next().unwrap_or(0)) >= LEAST_KERNEL {
-        Good(format!("Linux {release}"))
-    } else {
+    let version = (numbers.next().unwrap_or(0), numbers.next().unwrap_or(0));
+    if version < OWN_FAULTS_SINCE && unprivileged_userfaultfd.trim() == "0" {
         Warning(format!(
-            "Linux {release} keeps userfaultfd from most users; upgrade to 5.11 or later"
+            "Linux {release} is set to keep userfaultfd from all but root; \
+             run `sysctl vm.unprivileged_userfaultfd=1`, or upgrade to 5.11 or later"
         ))
+    } else {
+        Good(format!("Linux {release}"))
     }
 }
 
@@ -38,7 +45,8 @@ pub fn userfaultfd() -> Finding {
         Ok(_) => Warning(
             "flat views fall back on a SIGSEGV handler, which programs need `saltpan exec` to keep, \
              and allocations that do not fit fail instead of spilling; \
-             allow the userfaultfd system call in the seccomp filter, or upgrade the kernel"
+             allow the userfaultfd system call in the seccomp filter, and before Linux 5.11 \
+             set the sysctl vm.unprivileged_userfaultfd to 1"
                 .into(),
         ),
         Err(error) => Broken(format!("flat views do not work here: {error}")),
@@ -138,4 +146,18 @@ pub fn meminfo(name: &str) -> Size {
     let text = fs::read_to_string("/proc/meminfo").unwrap_or_default();
     let kib = text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next());
     Size(kib.and_then(|kib| kib.parse::<u64>().ok()).unwrap_or(0) << 10)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_sysctl_of_an_old_kernel_keeps_userfaultfd_from_users() {
+        let closed = judge_kernel("5.10.0-33-amd64", "0\n");
+        assert!(matches!(closed, Warning(it) if it.contains("vm.unprivileged_userfaultfd=1")));
+        for (release, sysctl) in [("5.10.0", "1\n"), ("4.18.0-553.el8", ""), ("5.11.0", "0\n")] {
+            assert!(matches!(judge_kernel(release, sysctl), Good(_)), "{release}");
+        }
+    }
 }

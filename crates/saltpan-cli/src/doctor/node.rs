@@ -96,7 +96,7 @@ pub fn memory(nodes: &[Config], budget: Size, stand_ins: bool) -> Finding {
     if budget > installed {
         Warning(format!("the budget is {budget}, and the machine has {installed}; lower `memory`"))
     } else if stand_ins && nodes.iter().any(|node| node.cgroup.is_none()) {
-        Warning("the kernel does not enforce the cap; for that, start the pool as root, or in a delegated cgroup".into())
+        Warning("the kernel does not enforce the cap; for that, start the pool from a login session of systemd's with cgroup v2, or as root".into())
     } else {
         Good(format!("a budget of {budget}, of the machine's {installed}"))
     }

@@ -1,4 +1,7 @@
-//! The kernel's cap on a stand-in and its programs: a memory cgroup, v1 or v2, under the caller's.
+//! The kernel's cap on a stand-in and its programs: a memory cgroup, v1 or v2.
+//!
+//! It lies under the caller's cgroup. A login session's cannot be divided under v2, so there it lies under
+//! a scope of systemd's.
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
@@ -8,8 +11,16 @@ use std::time::{Duration, Instant};
 
 use saltpan_proto::{NodeId, PoolId};
 
+use super::systemd;
+
 const PREFIX: &str = "saltpan-";
 const PROCESSES: &str = "cgroup.procs";
+/// Only v2 has this file.
+const CONTROLLERS: &str = "cgroup.subtree_control";
+/// Under v2 only a cgroup with no processes passes a controller on. So those that belong under no cap are in
+/// this one, beside the nodes'.
+const UNCAPPED: &str = "saltpan-up";
+const SCOPE_WITHIN: Duration = Duration::from_secs(25);
 /// A process that has exited takes a moment to leave its cgroup.
 const REMOVE_WITHIN: Duration = Duration::from_secs(5);
 
@@ -20,7 +31,7 @@ pub fn cap(
     node: NodeId,
     memory_bytes: u64,
 ) -> io::Result<PathBuf> {
-    let path = match last.filter(|last| last.exists()) {
+    let path = match last.filter(|last| last.exists() && step_beside(last).is_ok()) {
         Some(last) => last.to_owned(),
         None => parent()?.join(format!("{PREFIX}{pool}-node-{node}")),
     };
@@ -54,10 +65,34 @@ pub fn door(cgroup: &Path) -> io::Result<fs::File> {
 }
 
 pub fn enter(cgroup: &Path) -> io::Result<()> {
-    io::Write::write_all(&mut door(cgroup)?, b"0")
+    match io::Write::write_all(&mut door(cgroup)?, b"0") {
+        // Under v2 a move takes the right to write to the common ancestor of the two cgroups.
+        Err(error) if error.kind() == ErrorKind::PermissionDenied && is_v2(cgroup) => {
+            systemd::attach(cgroup)
+        }
+        moved => moved,
+    }
 }
 
-/// Removes a cgroup that [`cap`] made. Programs that are still in it go back to its parent.
+/// Moves this process to where its children may use a cgroup's [`door`].
+fn step_beside(cgroup: &Path) -> io::Result<()> {
+    if !is_v2(cgroup) || rustix::process::geteuid().is_root() {
+        return Ok(());
+    }
+    systemd::keep_login();
+    enter(&uncapped(cgroup.parent().unwrap_or(cgroup))?)
+}
+
+/// Where the processes of `parent` go once it has capped children.
+fn uncapped(parent: &Path) -> io::Result<PathBuf> {
+    if !is_v2(parent) {
+        return Ok(parent.into());
+    }
+    let path = parent.join(UNCAPPED);
+    fs::create_dir_all(&path).map(|()| path)
+}
+
+/// Removes a cgroup that [`cap`] made. Programs that are still in it go on with no cap.
 pub fn remove(cgroup: &Path) -> io::Result<()> {
     let started = Instant::now();
     while is_ours(cgroup) {
@@ -65,12 +100,15 @@ pub fn remove(cgroup: &Path) -> io::Result<()> {
             Err(error)
                 if error.kind() == ErrorKind::ResourceBusy && started.elapsed() < REMOVE_WITHIN =>
             {
-                for pid in fs::read_to_string(cgroup.join(PROCESSES))?.lines() {
-                    let _ = fs::write(cgroup.with_file_name(PROCESSES), pid);
+                // systemd removes a scope with all that is in it once its last process has gone.
+                let outside =
+                    uncapped(cgroup.parent().unwrap_or(cgroup)).map(|it| it.join(PROCESSES));
+                for pid in fs::read_to_string(cgroup.join(PROCESSES)).unwrap_or_default().lines() {
+                    let _ = outside.as_ref().map(|outside| fs::write(outside, pid));
                 }
                 std::thread::sleep(Duration::from_millis(10));
             }
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            Err(error) if cgroup.exists() => return Err(error),
             _ => break,
         }
     }
@@ -88,31 +126,50 @@ fn is_ours(cgroup: &Path) -> bool {
     cgroup.file_name().is_some_and(|name| name.to_string_lossy().starts_with(PREFIX))
 }
 
-/// The caller's cgroup, ready to have capped children.
+fn is_v2(cgroup: &Path) -> bool {
+    cgroup.join(CONTROLLERS).exists()
+}
+
+/// A cgroup that this process is in or under, ready to have capped children.
 fn parent() -> io::Result<PathBuf> {
-    let (groups, mounts) =
-        (fs::read_to_string("/proc/self/cgroup")?, fs::read_to_string("/proc/self/mountinfo")?);
-    let mut own = locate(&groups, &mounts)
-        .ok_or_else(|| io::Error::other("no memory controller is mounted"))?;
+    let mut own = own_cgroup()?;
     // When a program on one stand-in starts another, the two must not share a cap.
     if is_ours(&own) {
         own.pop();
     }
-    let controllers = own.join("cgroup.subtree_control");
-    if controllers.exists() && fs::write(&controllers, "+memory").is_err() {
-        // Under v2 only a cgroup with no processes passes a controller on. If it was made for this
-        // command alone, the command can step aside.
-        if fs::read_to_string(own.join(PROCESSES))?.trim() != std::process::id().to_string() {
-            return Err(io::Error::other(
-                "this cgroup is shared; try `systemd-run --user --scope -p Delegate=yes saltpan up`",
-            ));
-        }
-        let aside = own.join(format!("{PREFIX}up"));
-        fs::create_dir_all(&aside)?;
-        enter(&aside)?;
-        fs::write(&controllers, "+memory")?;
+    let pass_on_memory = |cgroup: &Path| fs::write(cgroup.join(CONTROLLERS), "+memory");
+    if !is_v2(&own) || pass_on_memory(&own).is_ok() {
+        return Ok(own);
     }
-    Ok(own)
+    if systemd::is_of_login(&own) {
+        own = enter_new_scope()?;
+    } else if fs::read_to_string(own.join(PROCESSES))?.trim() != std::process::id().to_string() {
+        return Err(io::Error::other(
+            "this one is shared; run `saltpan up` from a login session, or alone in a delegated cgroup",
+        ));
+    }
+    enter(&uncapped(&own)?)?;
+    pass_on_memory(&own).map(|()| own)
+}
+
+fn enter_new_scope() -> io::Result<PathBuf> {
+    let name = format!("saltpan_stand_ins_{:08x}.scope", rand::random::<u32>());
+    systemd::keep_login();
+    systemd::start_scope(&name)?;
+    let started = Instant::now();
+    while started.elapsed() < SCOPE_WITHIN {
+        match own_cgroup()? {
+            own if own.ends_with(&name) => return Ok(own),
+            _ => std::thread::sleep(Duration::from_millis(5)),
+        }
+    }
+    Err(io::Error::other(format!("systemd did not start {name}")))
+}
+
+fn own_cgroup() -> io::Result<PathBuf> {
+    let (groups, mounts) =
+        (fs::read_to_string("/proc/self/cgroup")?, fs::read_to_string("/proc/self/mountinfo")?);
+    locate(&groups, &mounts).ok_or_else(|| io::Error::other("no memory controller is mounted"))
 }
 
 /// Finds a process's memory cgroup from its `cgroup` and `mountinfo` files.

@@ -3,7 +3,7 @@
 use std::fs::{self, OpenOptions};
 use std::io::Write;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
@@ -12,7 +12,7 @@ use saltpan_node::{Config, presence};
 use saltpan_proto::NodeId;
 
 use super::layout::StandIns;
-use super::{cgroup, ports, process};
+use super::{cgroup, ports, process, systemd};
 use crate::exit;
 
 const POLL_EVERY: Duration = Duration::from_millis(5);
@@ -88,16 +88,11 @@ fn spawn(pool: &StandIns, id: NodeId) -> Result<Child> {
     let log = OpenOptions::new().append(true).create(true).open(pool.log_path(id))?;
     let door = pool.nodes[id.0 as usize].cgroup.as_deref().map(cgroup::door).transpose()?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["node", "--config"]).arg(pool.config_path(id)).current_dir("/");
-    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-    let detach = move || {
-        rustix::process::setsid()?;
-        // SAFETY: this only marks descriptors to be closed by `exec`. Old kernels refuse, harmlessly.
-        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-        door.as_ref().map_or(Ok(()), |mut door| door.write_all(b"0"))
-    };
-    // SAFETY: `detach` makes system calls only: it neither allocates nor takes a lock.
-    unsafe { command.pre_exec(detach) }.spawn().with_context(|| format!("cannot start node {id}"))
+    process::detach(command.args(["node", "--config"]).arg(pool.config_path(id)));
+    command.stdin(systemd::login_pipe()?).stdout(log.try_clone()?).stderr(log);
+    let enter = move || door.as_ref().map_or(Ok(()), |mut door| door.write_all(b"0"));
+    // SAFETY: `enter` makes one system call: it neither allocates nor takes a lock.
+    unsafe { command.pre_exec(enter) }.spawn().with_context(|| format!("cannot start node {id}"))
 }
 
 /// Stops those of `nodes` that run, frozen ones too, and says how many there were.

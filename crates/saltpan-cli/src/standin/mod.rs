@@ -10,6 +10,7 @@ mod ownership;
 mod ports;
 mod process;
 mod ready;
+mod systemd;
 mod up;
 
 use std::ffi::OsString;

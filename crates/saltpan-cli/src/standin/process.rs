@@ -1,11 +1,25 @@
-//! What `/proc` says of a stand-in's process.
+//! A stand-in's process: how it is detached, and what `/proc` says of it.
 
 use std::fs;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use saltpan_node::{Config, presence};
 
 const EXIT_WITHIN: Duration = Duration::from_secs(20);
+
+/// Has a program outlive this command, its terminal, its folder and its pipes.
+pub fn detach(command: &mut Command) -> &mut Command {
+    let detach = || {
+        rustix::process::setsid()?;
+        // SAFETY: this only marks descriptors to be closed by `exec`. Old kernels refuse, harmlessly.
+        unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        Ok(())
+    };
+    // SAFETY: `detach` makes system calls only: it neither allocates nor takes a lock.
+    unsafe { command.current_dir("/").pre_exec(detach) }
+}
 
 /// Whether a node is running. One that was just killed is waited for, since it keeps its port and
 /// its directory until its last thread is gone.

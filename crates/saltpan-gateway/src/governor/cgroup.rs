@@ -14,18 +14,19 @@ const STAT_LIFETIME: Duration = Duration::from_millis(50);
 pub(super) struct Cgroup {
     usage: File,
     stat: File,
-    /// The lines of `memory.stat` that count pages of files, children included.
-    file_fields: [&'static str; 2],
+    /// The lines of `memory.stat` that count what the kernel caches of files, children included: their
+    /// pages, and under v2 their names and inodes.
+    file_fields: &'static [&'static str],
     reclaim_from_bytes: u64,
     file_bytes: Option<(Duration, u64)>,
 }
 
 impl Cgroup {
     pub fn open(dir: &Path, memory_bytes: u64) -> io::Result<Self> {
-        let (usage, file_fields) = if dir.join("memory.current").exists() {
-            ("memory.current", ["active_file", "inactive_file"])
+        let (usage, file_fields): (_, &[_]) = if dir.join("memory.current").exists() {
+            ("memory.current", &["active_file", "inactive_file", "slab_reclaimable"])
         } else {
-            ("memory.usage_in_bytes", ["total_active_file", "total_inactive_file"])
+            ("memory.usage_in_bytes", &["total_active_file", "total_inactive_file"])
         };
         let open = |name| {
             File::open(dir.join(name)).map_err(|error| {
@@ -42,7 +43,7 @@ impl Cgroup {
         })
     }
 
-    /// What the kernel cannot drop, and the pages of files, which it can.
+    /// What the kernel cannot drop, and its caches of files, which it can.
     pub fn measure(&mut self, now: Duration) -> io::Result<(u64, u64)> {
         let mut text = [0; 8192];
         let total: u64 = read(&self.usage, &mut text)?.trim().parse().map_err(io::Error::other)?;
@@ -53,7 +54,7 @@ impl Cgroup {
         let file_bytes = match known {
             Some((_, file_bytes)) => file_bytes,
             None => {
-                let file_bytes = sum_fields(read(&self.stat, &mut text)?, &self.file_fields);
+                let file_bytes = sum_fields(read(&self.stat, &mut text)?, self.file_fields);
                 self.file_bytes = Some((now, file_bytes));
                 file_bytes
             }
@@ -139,6 +140,16 @@ fn sum_fields(stat: &str, names: &[&str]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cached_names_count_as_files_do() {
+        let dir = tempfile::tempdir().unwrap();
+        let stat = "anon 500\nactive_file 10\ninactive_file 20\nslab_reclaimable 400\nslab 470\n";
+        fs::write(dir.path().join("memory.current"), "1000\n").unwrap();
+        fs::write(dir.path().join("memory.stat"), stat).unwrap();
+        let mut cgroup = Cgroup::open(dir.path(), 2000).unwrap();
+        assert_eq!(cgroup.measure(Duration::ZERO).unwrap(), (570, 430));
+    }
 
     #[test]
     fn a_jobs_limit_is_the_lower_of_its_two() {
