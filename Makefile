@@ -13,8 +13,8 @@ WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) / 4)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
 # With few cores the suites take turns.
 SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
-DEBIAN_PACKAGES := cdo fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
-SCRIPTS := .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
+DEBIAN_PACKAGES := cdo fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
+SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
 QUICK_RUST_TESTS := array budget cache directory eviction fake frames selection series store tile
@@ -24,7 +24,7 @@ NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
 # Cargo would otherwise take make's two jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
 
-.PHONY: check check-rust check-python build-tests build-rust-tests build-planted build-last-release test test-rust test-python test-waiting test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
+.PHONY: check check-rust check-python build-tests build-rust-tests build-planted build-last-release build-guest test test-rust test-python test-waiting test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
 
 check:
 	$(MAKE) -j --keep-going --output-sync=target lint-rust lint-python check-rust check-python
@@ -44,7 +44,7 @@ test: packages
 	done; exit $$status
 
 BUILT := --old-file=install --old-file=install-lowest --old-file=build-planted --old-file=build-last-release
-build-tests: install install-lowest build-planted build-last-release build-rust-tests
+build-tests: install install-lowest build-planted build-last-release build-rust-tests build-guest
 
 # The command of release 0.2, from this repository's history, for the first step of an upgrade.
 # It only starts and stops small pools, so it is not optimised.
@@ -59,6 +59,11 @@ target/last-release/saltpan:
 		--config profile.dev.package.xxhash-rust.opt-level=2 --config profile.dev.debug=false --config profile.dev.incremental=false
 	mv $(@D)/build/debug/saltpan $@
 	rm -r $(@D)/build $(@D)/source $(@D)/source.tar
+
+# An emulated machine with cgroup v2, systemd and Slurm. Only root builds it.
+build-guest: target/guest/built
+target/guest/built: tests/guest/build | packages
+	$< $(@D)
 
 build-rust-tests:
 	$(APART) cargo test --locked --workspace --no-run

@@ -1,0 +1,37 @@
+"""saltpan under cgroup v2 and a live systemd. The checks are in the scripts beside this file."""
+
+import os
+import platform
+import re
+
+import pytest
+
+from guest import machine
+
+pytestmark = pytest.mark.timeout(1800)
+
+
+@pytest.fixture(autouse=True)
+def _image() -> None:
+    system = platform.freedesktop_os_release()["ID"]
+    if (os.geteuid(), system, platform.machine()) != (0, "debian", "x86_64"):
+        pytest.skip("only root on Debian for x86-64 builds the guest")
+    assert (machine.IMAGE / "built").exists(), "run `make build-guest` first"
+    if (python := (machine.IMAGE / "python").read_text().strip()) != machine.PYTHON:
+        pytest.skip(f"the guest has {python}, which cannot load this environment's NumPy")
+
+
+def test_an_ordinary_user_gets_capped_stand_ins_from_the_readmes_commands():
+    readme = (machine.ROOT / "README.md").read_text()
+    example = re.findall(r"(?ms)^```python\n(.*?)^```", readme)[0]
+    blocks = "".join(re.findall(r"(?ms)^```sh\n(.*?)^```", readme))
+    commands = "".join(re.findall(r"(?m)^(?:export|saltpan) .*\n", blocks))
+    output = machine.run("stand-ins.sh", {"readme.sh": commands, "readme.py": example})
+    assert output.endswith("\npassed\n")
+    assert "\n14.039" in output
+    assert "does not enforce" not in output
+    assert "cannot remove" not in output
+
+
+def test_the_unit_serves_a_slurm_job_that_spills_within_its_memory_limit():
+    assert machine.run("service.sh", {}).endswith("\npassed\n")
