@@ -1,4 +1,4 @@
-"""Refusing `array[0][1] = 5`, which would change a copy that nothing keeps.
+"""Refusing `array[0][1] = 5` and `attrs["h"].append(1)`, which change a copy that nothing keeps.
 
 The copy is a plain `ndarray`, and `x = array[0]; x[1] = 5` is ordinary work, so only the caller's
 code tells the two apart. Each instruction has the span of its expression in the source. An index
@@ -13,10 +13,20 @@ from types import CodeType
 from typing import Any
 
 _INDEXING = ("BINARY_SUBSCR", "BINARY_SLICE", "BINARY_OP")
-_STORING = ("STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR")
+_STORING = ("STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR", "DELETE_SUBSCR")
 _LOOKING_UP = ("LOAD_METHOD", "LOAD_ATTR")
-_IN_PLACE_METHODS = ("fill", "put", "setfield", "sort")
+_CALLING = ("CALL", "CALL_KW")
+_IN_PLACE_METHODS = (
+    *("fill", "put", "setfield", "sort"),
+    *("append", "clear", "extend", "insert", "remove", "reverse", "update"),
+)
 """Not `partition`, with which strings are split."""
+_TAKING_METHODS = ("pop", "popitem", "setdefault")
+"""They also give a value, so they count only right behind the index: not in `.split().pop()`."""
+_LOST = (
+    "indexing a saltpan array gives a copy, so this change would be lost; assign with one "
+    "index, as in `array[0, 1] = 5`, or change a view: `with array.update() as x`"
+)
 
 
 class ReadOnlyRows:
@@ -37,33 +47,33 @@ class ReadOnlyRows:
         return row if row.ndim else row[()]
 
 
-def check_copy_is_kept() -> None:
-    """For a `__getitem__` that gives a copy. Raises if its caller only means to change that."""
+def check_copy_is_kept(problem: str = _LOST, *, is_call: bool = False) -> None:
+    """For a `__getitem__`, or a call, that gives a copy. Raises if its caller only changes that."""
     caller = sys._getframe(1).f_back
-    if caller is not None and caller.f_lasti in _changed_copies(caller.f_code):
-        raise TypeError(
-            "indexing a saltpan array gives a copy, so this change would be lost; assign with one "
-            "index, as in `array[0, 1] = 5`, or change a view: `with array.update() as x`"
-        )
+    givers = _CALLING if is_call else _INDEXING
+    if caller is not None and caller.f_lasti in _changed_copies(caller.f_code, givers):
+        raise TypeError(problem)
 
 
 @functools.lru_cache(maxsize=1024)
-def _changed_copies(code: CodeType) -> frozenset[int]:
-    """The offsets of the instructions that index something, only for the result to be changed."""
+def _changed_copies(code: CodeType, givers: tuple[str, ...]) -> frozenset[int]:
+    """The offsets of the instructions of these names whose result is only to be changed."""
     indexes: list[tuple[int, tuple[int, ...], tuple[int, ...]]] = []
-    target_ends = defaultdict(list)
+    target_ends, found, follows_one = defaultdict(list), set(), False
     for each in dis.get_instructions(code):
         span = [number for number in each.positions or () if number is not None]
-        if len(span) < 4:
+        if len(span) < 4 or each.opname == "EXTENDED_ARG":
             continue
         start, end = (*span[::2],), (*span[1::2],)
-        if each.opname in _INDEXING:
+        method = each.argval if each.opname in _LOOKING_UP else None
+        if each.opname in givers:
             indexes.append((each.offset, start, end))
-        elif each.opname in _STORING or (
-            each.opname in _LOOKING_UP and each.argval in _IN_PLACE_METHODS
-        ):
+        elif each.opname in _STORING or method in _IN_PLACE_METHODS:
             target_ends[start].append(end)
-    found = {at for at, start, end in indexes if any(it > end for it in target_ends[start])}
+        elif follows_one and method in _TAKING_METHODS:
+            found.add(indexes[-1][0])
+        follows_one = each.opname in givers
+    found |= {at for at, start, end in indexes if any(it > end for it in target_ends[start])}
     return frozenset(each for at in found for each in _with_caches(code, at))
 
 

@@ -2,7 +2,7 @@
 
 import sys
 from collections import UserString
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from functools import cache, partial
 from typing import Any
 
@@ -13,8 +13,9 @@ from saltpan._cf import MARKS
 from saltpan._encoding import encode_element, has_masked_elements, missing_element
 
 _SCALARS = (int, float, complex, str, bytes, np.generic)
-_FLAT = (str, UserString, bytes, bytearray, memoryview, range)
-"""Sequences that hold no arrays."""
+_FLAT = (str, UserString, range, Mapping)
+"""They can be indexed, but hold no arrays for NumPy."""
+_AS_ARRAY = ("__array__", "__array_interface__", "__array_struct__")
 
 
 def plain(
@@ -51,8 +52,16 @@ def hides_values(values: Any) -> bool:
 
 def _is_nested(values: Any) -> bool:
     """Whether NumPy would take its items one by one, and drop their masks."""
-    is_sequence = isinstance(values, Sequence) and not isinstance(values, _FLAT)
-    return is_sequence and not hasattr(values, "__array__")
+    if type(values) in (list, tuple):
+        return True
+    is_sequence = hasattr(type(values), "__len__") and hasattr(type(values), "__getitem__")
+    if not is_sequence or isinstance(values, _FLAT) or any(hasattr(values, it) for it in _AS_ARRAY):
+        return False
+    try:
+        memoryview(values).release()
+    except TypeError:
+        return True
+    return False
 
 
 def _filled(values: Any, dtype: np.dtype[Any], attrs: Callable[[], Mapping[str, Any]]) -> Any:

@@ -3,11 +3,19 @@
 from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any
 
+import numpy as np
+
 from saltpan import _encoding, _native
+from saltpan._chained import check_copy_is_kept
 
 Edit = Callable[[dict[str, Any]], object]
 
 _NO_DEFAULT = object()
+_MUTABLE = (list, dict, np.ndarray)
+_LOST = (
+    "an attribute's value is a copy, so this change would be lost; assign the new value, as in "
+    "`attrs[name] = value` or `attrs[name] += [item]`"
+)
 _NAMES = "names"
 """To a job's guard, this stands for which attributes there are. A real name has quotes."""
 
@@ -17,6 +25,7 @@ class Attributes(MutableMapping[str, Any]):
 
     It shows the attributes as they were when `.attrs` was read, or when it last changed them.
     Values may be numbers, strings, bytes, NumPy scalars and arrays, and lists or dicts of those.
+    They are copies, so assign one to change it: `attrs["history"] += ["regridded"]`.
     """
 
     def __init__(
@@ -34,6 +43,8 @@ class Attributes(MutableMapping[str, Any]):
 
     def __getitem__(self, name: str) -> Any:
         self._admit(ascii(name), lambda values: _text(values, name))
+        if isinstance(self._values[name], _MUTABLE):
+            check_copy_is_kept(_LOST)
         return self._values[name]
 
     def __iter__(self) -> Iterator[str]:
@@ -50,6 +61,13 @@ class Attributes(MutableMapping[str, Any]):
     def __delitem__(self, name: str) -> None:
         self._values = self._save(lambda values: values.pop(name))
 
+    def get(self, key: str, default: Any = None) -> Any:
+        """An attribute's value, or else `default`."""
+        value = super().get(key, default)
+        if isinstance(value, _MUTABLE):
+            check_copy_is_kept(_LOST, is_call=True)
+        return value
+
     def update(self, other: Any = (), /, **more: Any) -> None:
         """Set several attributes in one atomic change."""
         changes = dict(other, **more)
@@ -57,6 +75,8 @@ class Attributes(MutableMapping[str, Any]):
 
     def setdefault(self, key: str, default: Any = None) -> Any:
         """Set an attribute unless it has a value, even one that is newer than those shown."""
+        if isinstance(self._values.get(key, default), _MUTABLE):
+            check_copy_is_kept(_LOST, is_call=True)
         if key not in self:
             self._values = self._save(lambda values: values.setdefault(key, default))
         return self._values[key]
