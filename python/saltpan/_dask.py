@@ -85,9 +85,41 @@ def running_tasks() -> list[tuple[Any, str]]:
     return [(each.key, f"{worker.address} {each.start_time}") for each in _states_on(worker)]
 
 
-def running_states() -> list[Any]:
-    """The worker's own records of the `running_tasks`."""
-    return _states_on(_responsible_worker())
+def may_be_in_an_actor() -> bool:
+    """Whether this thread's worker has actors, and the thread is not that of an ordinary task."""
+    worker = _responsible_worker() or _starters.get(threading.current_thread())
+    if worker is None or not worker.state.actors:
+        return False
+    return worker.active_threads.get(threading.get_ident()) not in worker.state.tasks
+
+
+def may_be_in_a_subtask() -> bool:
+    """Whether a task has submitted any of the `running_tasks`.
+
+    The scheduler keeps two traces of that. What comes from a task's thread has a fraction as the
+    generation in its priority. What comes from elsewhere in a worker is wanted by its client.
+    """
+
+    def is_for_workers(scheduler: Any, worker: str, keys: Any) -> bool:
+        def is_wanted_only_by_workers(task: Any) -> bool:
+            is_wanted, seen, unseen = False, {task}, [task]
+            while unseen:
+                for client in (task := unseen.pop()).who_wants or ():
+                    if not client.client_key.startswith(("Client-worker-", "fire-and-forget")):
+                        return False
+                    is_wanted |= client.client_key != "fire-and-forget"
+                unseen += task.dependents - seen
+                seen |= task.dependents
+            return is_wanted
+
+        has_any = any(name.startswith("Client-worker-") for name in scheduler.clients)
+        tasks = filter(None, map(scheduler.tasks.get, keys))
+        return has_any and any(map(is_wanted_only_by_workers, tasks))
+
+    tasks = _states_on(_responsible_worker())
+    return any(isinstance(each.priority[1], float) for each in tasks if each.priority) or bool(
+        call_scheduler(is_for_workers, keys=[each.key for each in tasks])
+    )
 
 
 def _states_on(worker: Any) -> list[Any]:
@@ -290,9 +322,23 @@ def _follow_threads() -> None:
         with contextlib.suppress(TypeError):  # A subclass may have no hash.
             if starter := current_worker() or _starters.get(threading.current_thread()):
                 _starters[thread] = starter
+                _pass_on_task_key(thread)
         usual(thread)
 
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
+
+
+def _pass_on_task_key(thread: threading.Thread) -> None:
+    """Have Dask take what a task's new thread submits for that task's subtasks."""
+    state, run = sys.modules["distributed"].worker.thread_state, thread.run
+    if (key := getattr(state, "key", None)) is not None:
+
+        def run_for_task() -> None:
+            state.key = key
+            del thread.run
+            run()
+
+        thread.run = run_for_task  # type: ignore[method-assign]
 
 
 def follow_threads() -> None:

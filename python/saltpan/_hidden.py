@@ -6,8 +6,10 @@ STAGING_PREFIX = ".staging"
 """Where datasets are built until they are complete. `Pool.list` leaves out what is there."""
 RESUMABLE_PREFIX = f"{STAGING_PREFIX}/import-"
 """The directory keeps homes and receipts of such names for a day."""
+KEYS_PREFIX = f"{STAGING_PREFIX}/keys-"
+"""With a user's id and an array's or a group's, a name that is kept as long as that."""
 KEPT_S = 23 * 3600
-"""How long one of those is sure to be there. The rest is for clocks that differ."""
+"""How long a resumable one is sure to be there. The rest is for clocks that differ."""
 
 
 def marker(name: str, attrs: str = "{}") -> dict[str, Any]:

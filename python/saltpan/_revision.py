@@ -24,9 +24,8 @@ from saltpan.transaction import Transaction
 
 Cuts = Sequence[tuple[str, int]]
 """Arrays, each with the number of rows that it is to keep."""
-Gate = Callable[[], contextlib.AbstractContextManager[str | None]]
-"""A commit is sent within it, and so not at all if entering it raises. It may give a name that
-must be free for the commit."""
+Gate = Callable[[], contextlib.AbstractContextManager[object]]
+"""A commit is sent within it, and so not at all if entering it raises."""
 
 
 class Revision:
@@ -46,6 +45,8 @@ class Revision:
         self._is_sent = False
         self.is_repeat_harmless = True
         """If not, a Dask task that is run again is refused it."""
+        self.is_anonymous = False
+        """Whether nothing in the pool would show a repeat. See `at_most_once`."""
 
     def __enter__(self) -> Self:
         return self
@@ -173,11 +174,10 @@ class Revision:
         send = partial(self._send, cuts)
         if self.is_carried or not all(map(_is_hidden, self._edited_names(cuts))):
             begun = self._carrier._begun if self._carrier else None
-            once = at_most_once(self._pool, begun[0] if begun else None)
+            id = begun[0] if begun else None
+            once = at_most_once(self._pool, id, is_anonymous=self.is_anonymous)
             guard = contextlib.nullcontext() if self.is_repeat_harmless else once
-            with self._gate() as veto, guard:
-                if veto is not None:
-                    self.expect_absent(veto)
+            with self._gate(), guard:
                 unless_given_up(self._pool, send, may_repeat=not self.is_carried)
         else:  # A write that was given up still clears its hidden arrays away.
             send(None)

@@ -1,4 +1,4 @@
-"""What a Dask client does for a graph that it has sent to its scheduler.
+"""Keeping what a graph needs, in the Dask client that has sent it to its scheduler.
 
 Dask has no hook for that. But the client pickles the graph to send it, and its frame then has the
 graph's futures. Only their states are kept, since dropping the futures must still cancel the tasks.
@@ -6,14 +6,14 @@ graph's futures. Only their states are kept, since dropping the futures must sti
 
 import contextlib
 import sys
-from collections.abc import Callable, Sequence
-from typing import Any, TypeVar
+from collections.abc import Sequence
+from typing import Any
 
 from saltpan._dask import UNFINISHED
 
-Shared = TypeVar("Shared")
-
 _POLL_S = 1
+_KEPT = "saltpan_kept"
+"""In the sending frame, the one list that serves a whole graph."""
 
 
 def keep_while_submitted(kept: object) -> None:
@@ -21,51 +21,16 @@ def keep_while_submitted(kept: object) -> None:
 
     After `persist`, nothing else may refer to it.
     """
-    _add(_keep, kept)
-
-
-def call_on_failure(callback: Callable[[], None]) -> None:
-    """If a client is pickling a graph, call this if a task fails, before `compute` raises."""
-    _add(_watch, callback)
-
-
-def one_for_graph(kind: type[Shared]) -> Shared | None:
-    """If a client is pickling a graph, that graph's one object of this class."""
-    if (frame := _sending_frame()) is None:
-        return None
-    if (key := f"saltpan{kind.__name__}") not in frame.f_locals:
-        frame.f_locals[key] = kind()
-    shared: Shared = frame.f_locals[key]
-    return shared
-
-
-def is_awaited() -> bool:
-    """Whether that graph is for `compute`, which gives it all up at the first error."""
-    frame = _frame_of("Client.get")
-    return bool(frame and frame.f_locals.get("sync"))
-
-
-def _sending_frame() -> Any:
-    return _frame_of("Client._graph_to_futures")
-
-
-def _frame_of(method: str) -> Any:
     frame: Any = sys._getframe() if "distributed" in sys.modules else None
-    while frame and frame.f_code.co_qualname != method:
+    while frame and frame.f_code.co_qualname != "Client._graph_to_futures":
         frame = frame.f_back
-    return frame
-
-
-def _add(follow: Callable[..., Any], item: object) -> None:
-    """One `follow(client, items, states)` serves all the items of a graph."""
-    frame = _sending_frame()
     with contextlib.suppress(AttributeError, KeyError):
-        names, key = frame.f_locals, f"saltpan{follow.__name__}"
-        if key not in names:
+        names = frame.f_locals
+        if _KEPT not in names:
             states = [future._state for future in names["futures"].values()]
-            names[key] = []
-            names["self"].loop.add_callback(follow, names["self"], names[key], states)
-        names[key].append(item)
+            names[_KEPT] = []
+            names["self"].loop.add_callback(_keep, names["self"], names[_KEPT], states)
+        names[_KEPT].append(kept)
 
 
 async def _keep(client: Any, kept: object, states: Sequence[Any]) -> None:
@@ -85,14 +50,3 @@ async def _keep_until_done(_kept: object, states: Sequence[Any]) -> None:
     while pending := [state for state in states if not state.done()]:
         for state in pending:
             await state.wait()
-
-
-async def _watch(_client: Any, callbacks: list[Callable[[], None]], states: Sequence[Any]) -> None:
-    import asyncio
-
-    async def watch(state: Any) -> None:
-        await _keep_until_done(None, [state])
-        while state.status == "error" and callbacks:
-            callbacks.pop()()
-
-    await asyncio.gather(*map(watch, states))

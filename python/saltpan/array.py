@@ -18,6 +18,7 @@ from saltpan._chained import ReadOnlyRows, check_copy_is_kept
 from saltpan._client import Client
 from saltpan._dask import may_be_given_up
 from saltpan._failover import outliving_its_node
+from saltpan._keys import Key, text_of
 from saltpan._node import Node, Pin
 from saltpan._points import Box, Points, VectorIndexer
 from saltpan._revision import Revision
@@ -152,27 +153,46 @@ class Array(Node[_native.ArrayInfo]):
         sweeps: int = 1,
         pattern: Pattern = "sequential",
         timeout: float | None = None,
+        key: str | int | None = None,
+        allow_repeats: bool = False,
     ) -> Transaction[NDArray[Any]]:
         """Declare a range to read and write. Only the blocks that change are written.
 
-        The range is held exclusively from begin to end. The arguments are those of `read`.
+        The range is held exclusively from begin to end. The arguments are those of `read`, and
+        `key` and `allow_repeats` are those of `append`.
 
         An index that is open at the end of axis 0 is `Refused` if rows are appended meanwhile.
         Beside appends, give it a stop: `np.s_[: len(array)]`.
         """
-        return self._declare("update", index, sweeps, pattern, timeout)
+        return self._declare("update", index, sweeps, pattern, timeout, key, allow_repeats)
 
-    def append(self, rows: int, *, timeout: float | None = None) -> Transaction[NDArray[Any]]:
+    def append(
+        self,
+        rows: int,
+        *,
+        timeout: float | None = None,
+        key: str | int | None = None,
+        allow_repeats: bool = False,
+    ) -> Transaction[NDArray[Any]]:
         """Declare new rows at the end of axis 0. Appenders never wait for each other.
 
         The commit picks their place, and puts it in the transaction's `appended_at`.
+
+        Args:
+            rows: How many.
+            timeout: Seconds to wait for locks or a pool in trouble, before raising `Unavailable`.
+            key: A name for this change. If you have committed one with that key to this array, the
+                begin raises `NotRepeatable`. A subtask or an actor of Dask needs one, as does a
+                program that a task has started.
+            allow_repeats: Make it even if Dask may run it twice.
         """
         self._check_live()
         if not 0 <= operator.index(rows) < 2**63:
             raise ValueError(f"cannot append {rows} rows")
         if self.ndim == 0:
             raise ValueError(f"array {self.name!r} has no axis to append to")
-        declared = Range(self, "append", rows=operator.index(rows))
+        count, own_key = operator.index(rows), self._key(key)
+        declared = Range(self, "append", rows=count, key=own_key, allow_repeats=allow_repeats)
         return Transaction(self._client, [declared], timeout, single=True)
 
     def truncate(self, rows: int) -> None:
@@ -330,7 +350,14 @@ class Array(Node[_native.ArrayInfo]):
         return _html.array(self.name, facts, _encoding.decode_attrs(info.attrs))
 
     def _declare(
-        self, intent: Intent, index: Any, sweeps: int, pattern: Pattern, timeout: float | None
+        self,
+        intent: Intent,
+        index: Any,
+        sweeps: int,
+        pattern: Pattern,
+        timeout: float | None,
+        key: str | int | None = None,
+        allow_repeats: bool = False,
     ) -> Transaction[NDArray[Any]]:
         if intent != "read":
             self._check_live()
@@ -339,8 +366,12 @@ class Array(Node[_native.ArrayInfo]):
         if pattern not in ("sequential", "random"):
             raise ValueError(f"pattern must be 'sequential' or 'random', not {pattern!r}")
         parsed = _indexing.parse(index, self.ndim)
-        declared = Range(self, intent, parsed, sweeps=sweeps, random=pattern == "random")
+        is_random, own_key = pattern == "random", self._key(key)
+        declared = Range(self, intent, parsed, 0, sweeps, is_random, own_key, allow_repeats)
         return Transaction(self._client, [declared], timeout, single=True)
+
+    def _key(self, key: str | int | None) -> Key | None:
+        return None if key is None else Key(self._id, self.name, text_of(key))
 
     def _gather(self, index: Any) -> Any:
         with outliving_its_node():

@@ -99,7 +99,7 @@ class TeamBroken(Error):
 
 
 class NotRepeatable(Error):
-    """A restart of the job, or a repeat of a Dask task, would change its answer.
+    """A change was made already, or a restart of its job or Dask task would make it twice.
 
     The message names the cause and the remedy.
     """

@@ -20,6 +20,7 @@ from saltpan._client import Client
 from saltpan._dask import check_not_given_up, without_holding_a_thread
 from saltpan._failover import watch_views
 from saltpan._indexing import Axis, Index
+from saltpan._keys import Key
 from saltpan._points import Offsets, Points
 from saltpan._reruns import at_most_once
 from saltpan._worker_tokens import worker_condition
@@ -34,9 +35,14 @@ _SAMPLES, _FRAME_BYTES = 32, 64 << 10
 class _Array(Protocol):
     """What a transaction needs to know of an `Array`."""
 
-    name: str
-    dtype: np.dtype[Any]
-    _id: int
+    @property
+    def name(self) -> str: ...
+
+    @property
+    def dtype(self) -> np.dtype[Any]: ...
+
+    @property
+    def _id(self) -> int: ...
 
     @property
     def version(self) -> int | None: ...
@@ -55,6 +61,8 @@ class Range:
     rows: int = 0
     sweeps: int = 1
     random: bool = False
+    key: Key | None = None
+    allow_repeats: bool = False
 
     @property
     def array_id(self) -> int:
@@ -164,6 +172,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
     ) -> None:
         self._pool = pool
         self._ranges = tuple(ranges)
+        self._keys = [*dict.fromkeys(each.key for each in ranges if each.key)]
         self._timeout = timeout
         self._single = single
         self._batch = batch
@@ -314,16 +323,19 @@ class Transaction(_native.Scope, Generic[Views_co]):
         pins = (getattr(declared.array, "_pin", None) for declared in self._ranges)
         place = at and min((it.place for it in pins if it and it.place is not None), default=None)
 
-        def begin(timeout: float | None) -> _native.Transaction:
-            return connection.begin(
-                self._ranges, at, timeout, self._batch, self._may_defer_lock, place
-            )
+        buckets = {key: Range(key.table(connection), "update", key.bucket) for key in self._keys}
+        ranges = (*self._ranges, *buckets.values())
 
-        locks = any(each.intent in ("write", "update") for each in self._ranges)
+        def begin(timeout: float | None) -> _native.Transaction:
+            return connection.begin(ranges, at, timeout, self._batch, self._may_defer_lock, place)
+
+        locks = any(each.intent in ("write", "update") for each in ranges)
         native = without_holding_a_thread(begin, self._timeout) if locks else begin(self._timeout)
         try:
             if locks and not self._is_fenced:
                 check_not_given_up()
+            for number, key in enumerate(buckets, len(self._ranges)):
+                key.leave_receipt(native, number)
             begun, opened = (native.id, native.version, native.shapes), _Open(native, connection)
             # Another thread may have entered it meanwhile. Python switches threads only at calls
             # and loops, so there must be none between this test and the assignment.
@@ -375,9 +387,11 @@ class Transaction(_native.Scope, Generic[Views_co]):
             # An append holds no lock, so the scheduler is asked as late as it can be.
             is_append = any(declared.intent == "append" for declared in self._ranges)
             pool = None if self._batch else self._pool  # A part is fenced by its batch's end.
+            adding = (each for each in self._ranges if each.intent in ("append", "update"))
             once = None
-            if is_append or any(declared.intent == "update" for declared in self._ranges):
-                once = at_most_once(self._pool, self._batch or self.id, is_part=bool(self._batch))
+            if not (self._keys or all(each.allow_repeats for each in adding)):
+                id, is_part = self._batch or self.id, bool(self._batch)
+                once = at_most_once(self._pool, id, is_part=is_part, is_anonymous=True)
             self._result.commit(
                 opened.native, self._revision, must_ask=is_append, pool=pool, once=once
             )

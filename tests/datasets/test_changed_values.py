@@ -14,7 +14,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:saving variable")
 WAYS = {
     "new": {"mode": "w"},
     "region": {"region": {"t": slice(2)}},
-    "append": {"append_dim": "t"},
+    "append": {"append_dim": "t", "allow_repeats": True},
 }
 
 

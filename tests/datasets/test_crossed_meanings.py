@@ -66,7 +66,11 @@ def test_no_value_is_committed_under_other_attributes(pool, monkeypatch, kind, c
             make_change()
             return later.compute()
         cross(monkeypatch, make_change)
-        how = {"append_dim": "time"} if kind == "append" else {"region": "auto"}
+        how = (
+            {"append_dim": "time", "allow_repeats": True}
+            if kind == "append"
+            else {"region": "auto"}
+        )
         return write_dataset(given, "d", pool=pool, **how)
 
     if change == "control":
@@ -154,7 +158,9 @@ def test_a_delayed_append_with_no_index_follows_only_its_own_dataset(pool, dims,
     write_dataset(rows(2), "d", append_dim="t", pool=pool)
     pool.create_snapshot("s")
     pool.open("d/v")[:] = 7
-    later = write_dataset(rows(9).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    later = write_dataset(
+        rows(9).chunk(), "d", append_dim="t", allow_repeats=True, compute=False, pool=pool
+    )
     if change == "restored":
         housekeeping.restore_snapshot(pool, "s")
     elif change == "replaced":

@@ -39,7 +39,11 @@ def test_a_task_moves_off_a_worker_whose_node_has_died(start_pool, case):
         first = {"workers": [max(nodes, key=nodes.get)], "allow_other_workers": True}
         stand_ins.kill(4)
         if case in ("region", "append"):
-            how = {"append_dim": "t"} if case == "append" else {"region": {"t": slice(0, 4)}}
+            how = (
+                {"append_dim": "t", "allow_repeats": True}
+                if case == "append"
+                else {"region": {"t": slice(0, 4)}}
+            )
             later = write_dataset(ONES.chunk(t=2), "run", compute=False, pool=pool, **how)
             client.compute(later, **first).result(120)
         else:

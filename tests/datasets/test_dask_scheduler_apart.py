@@ -36,5 +36,7 @@ def test_a_scheduler_needs_no_node(stand_ins, pool, tmp_path, monkeypatch):
         assert da.from_array(own.open("run/v"), chunks=25).sum().compute() == 100
         dataset = xr.open_dataset("run", engine="saltpan", pool=own, chunks={"t": 25})
         write_dataset(2 * dataset, "more", pool=own)
-        write_dataset(3 * dataset, "more", pool=own, append_dim="t", compute=False).compute()
+        write_dataset(
+            3 * dataset, "more", pool=own, append_dim="t", allow_repeats=True, compute=False
+        ).compute()
     assert pool.open("more/v")[:].tolist() == [2] * 100 + [3] * 100

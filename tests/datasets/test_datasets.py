@@ -248,7 +248,9 @@ def rows(start, stop, **attrs):
 def test_a_delayed_append_is_made_once_however_often_it_is_computed(pool):
     """Dask runs a task again when its result is lost, or is asked for again."""
     write_dataset(rows(0, 2), "d", pool=pool)
-    later = write_dataset(rows(2, 4).chunk(), "d", append_dim="time", compute=False, pool=pool)
+    later = write_dataset(
+        rows(2, 4).chunk(), "d", append_dim="time", allow_repeats=True, compute=False, pool=pool
+    )
     later.compute()
     with contextlib.suppress(saltpan.Error, ValueError):
         later.compute()
@@ -527,7 +529,11 @@ def test_a_given_up_chunk_of_a_delayed_write_that_has_failed_overwrites_nothing(
 def test_delayed_writes_that_are_computed_together_end(stand_ins, pool, kind, count):
     """One task holds the lock and waits for its chunks. The others take every thread to wait."""
     write_dataset(rows(0, 2), "d", pool=pool)
-    how = {"append_dim": "time"} if kind == "appends" else {"region": {"time": slice(0, 2)}}
+    how = (
+        {"append_dim": "time", "allow_repeats": True}
+        if kind == "appends"
+        else {"region": {"time": slice(0, 2)}}
+    )
     with two_workers(stand_ins, threads=2) as client:
         later = [
             write_dataset(rows(n, n + 2).chunk(time=1), "d", compute=False, pool=pool, **how)
@@ -560,7 +566,9 @@ def test_a_delayed_append_is_made_once_although_its_worker_dies(stand_ins, pool)
     """Dask computes a result again when the worker that kept it is lost."""
     write_dataset(rows(0, 2), "d", pool=pool)
     with two_workers(stand_ins, threads=2) as client:
-        later = write_dataset(rows(2, 4).chunk(), "d", append_dim="time", compute=False, pool=pool)
+        later = write_dataset(
+            rows(2, 4).chunk(), "d", append_dim="time", allow_repeats=True, compute=False, pool=pool
+        )
         distributed.wait(append := client.compute(later))
         [keeper] = client.who_has([append])[append.key]
         os.kill(client.run(os.getpid)[keeper], signal.SIGKILL)
@@ -1180,7 +1188,7 @@ def test_delayed_appends_that_are_submitted_one_by_one_keep_their_order(stand_in
         return xr.Dataset({"temp": ("time", da.full(1, float(day)))})
 
     write_dataset(step(0), "run", pool=pool)
-    options = {"append_dim": "time", "compute": False, "pool": pool}
+    options = {"append_dim": "time", "allow_repeats": True, "compute": False, "pool": pool}
     with two_workers(stand_ins, threads=2) as client:
         jobs = [write_dataset(step(day), "run", **options) for day in range(1, 13)]
         client.gather([client.compute(job) for job in jobs])

@@ -325,7 +325,7 @@ def _delayed_appends(pool, count):
         return xr.Dataset({"temp": ("time", da.full(1, float(day)))})
 
     write_dataset(step(0), "run", pool=pool)
-    options = {"append_dim": "time", "compute": False, "pool": pool}
+    options = {"append_dim": "time", "allow_repeats": True, "compute": False, "pool": pool}
     return [write_dataset(step(day), "run", **options) for day in range(1, count + 1)]
 
 
@@ -475,7 +475,9 @@ def test_an_append_to_a_lone_array_leaves_it_its_name(pool, tmp_path, along, how
 def test_a_delayed_append_of_loaded_values_waits_for_the_earlier_ones(pool):
     def append(values):
         step = xr.Dataset({"temp": ("time", values)})
-        return write_dataset(step, "mixed", append_dim="time", compute=False, pool=pool)
+        return write_dataset(
+            step, "mixed", append_dim="time", allow_repeats=True, compute=False, pool=pool
+        )
 
     write_dataset(xr.Dataset({"temp": ("time", [0.0])}), "mixed", pool=pool)
     append([1.0])

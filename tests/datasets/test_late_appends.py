@@ -18,11 +18,11 @@ import saltpan
 from datasets.test_crossed_labels import cross
 from datasets.test_dask_clusters import give_up, two_workers
 from saltpan._revision import Revision
-from saltpan.xarray import _labels, write_dataset
+from saltpan.xarray import _computation, _labels, write_dataset
 from standins import wait_until
 
 WAYS = {
-    "append": ({"append_dim": "t"}, [0, 1]),
+    "append": ({"append_dim": "t", "key": "k"}, [0, 1]),
     "region": ({"region": {"t": slice(1)}}, [1]),
 }
 
@@ -132,15 +132,15 @@ DELAYED = {
 
 @pytest.mark.parametrize("way", DELAYED)
 @pytest.mark.parametrize("again", ["locally", "on a cluster", "a copy"])
-def test_a_commit_that_is_on_its_way_does_not_land_once_a_cluster_has_raised(
+def test_a_write_that_landed_as_its_computation_failed_is_not_made_again(
     pool, monkeypatch, tmp_path, way, again
 ):
     given, how, written = DELAYED[way]
     write_dataset(day(0), "d", pool=pool)
     later = write_dataset(given.chunk(), "d", compute=False, pool=pool, **how)
-    before = values_of(pool)
     fail_during_the_commit(monkeypatch, tmp_path, later, dask.compute)
-    np.testing.assert_equal(values_of(pool), before)
+    assert values_of(pool) == written
+    pool.open("d/v")[0], written = 5, written | {"d/v": [5, *written["d/v"][1:]]}
     with contextlib.nullcontext() if again == "locally" else cluster():
         (cloudpickle.loads(cloudpickle.dumps(later)) if again == "a copy" else later).compute()
     assert values_of(pool) == written
@@ -162,32 +162,43 @@ def test_a_write_is_computed_again_while_its_failed_commit_is_on_its_way(
     assert values_of(pool) == written
 
 
-def test_a_vetoed_run_does_not_fail_the_computation_that_has_taken_it_over(
-    pool, monkeypatch, tmp_path
+@pytest.mark.parametrize("way", DELAYED)
+def test_a_run_that_was_given_up_does_not_fail_the_computation_that_has_taken_it_over(
+    pool, monkeypatch, tmp_path, way
 ):
-    def send_and_linger(revision, *arguments, send=Revision._send):
-        try:
-            send(revision, *arguments)
-        except saltpan.Conflict:
-            refused.touch()
-            wait_until(taken.exists, "the new computation")
-            raise
+    def ask_and_linger(ask=_computation.is_released):
+        if asked.exists():
+            return ask()
+        begun.touch()
+        wait_until(ask, "the failure")
+        asked.touch()
+        wait_until(taken.exists, "the new computation")
+        return True
 
-    def compute_again(go):
-        go.touch()
-        wait_until(refused.exists, "the refusal")
-        future = distributed.get_client().get(later.dask, later.key, sync=False)
+    def plot():
+        wait_until(begun.exists, "the last task")
+        raise OSError("no plot")
+
+    def is_taken_over():
+        return any(each.state in ("executing", "long-running") for each in running)
+
+    begun, asked, taken = (tmp_path / name for name in ("begun", "asked", "taken"))
+    monkeypatch.setattr(_computation, "is_released", ask_and_linger)
+    given, how, written = DELAYED[way]
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(given.chunk(), "d", compute=False, pool=pool, **how)
+    with cluster():
+        client = distributed.get_client()
+        with pytest.raises(OSError, match="no plot"):
+            dask.compute(later, dask.delayed(plot)())
+        wait_until(asked.exists, "the answer")
+        running = [client.cluster.workers[0].state.tasks[later.key]]
+        wait_until(lambda: not is_taken_over(), "the cancellation")
+        future = client.compute(cloudpickle.loads(cloudpickle.dumps(later)))
+        wait_until(is_taken_over, "the worker to resume the run")
         taken.touch()
         future.result(120)
-
-    # As when the new computation begins before the client's event loop has released the old one.
-    monkeypatch.setattr(distributed.Future, "release", lambda future: None)
-    refused, taken = tmp_path / "refused", tmp_path / "taken"
-    monkeypatch.setattr(Revision, "_send", send_and_linger)
-    write_dataset(day(0), "d", pool=pool)
-    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
-    fail_during_the_commit(monkeypatch, tmp_path, later, dask.compute, compute_again)
-    assert pool.open("d/v")[:].tolist() == [0, 1]
+    assert values_of(pool) == written
 
 
 def test_a_failed_computation_does_not_refuse_a_write_that_a_future_wants(
@@ -208,47 +219,53 @@ def test_a_failed_computation_does_not_refuse_a_write_that_a_future_wants(
     assert pool.open("d/v")[:].tolist() == [0, 1]
 
 
-@pytest.mark.open_bug("KN5")
-def test_a_commit_that_is_on_its_way_does_not_land_once_a_future_has_raised(
-    pool, monkeypatch, tmp_path
-):
-    write_dataset(day(0), "d", pool=pool)
-    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
-    fail_during_the_commit(monkeypatch, tmp_path, later)
-    assert pool.open("d/v")[:].tolist() == [0]
-
-
-@pytest.mark.open_bug("KN5")
-def test_a_write_that_was_once_a_future_does_not_land_once_compute_has_raised(
-    pool, monkeypatch, tmp_path
-):
-    """ARR7."""
-    write_dataset(day(0), "d", pool=pool)
-    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
-    with distributed.Client(n_workers=0, processes=False, dashboard_address=":0") as client:
-        client.compute(later).cancel()
-    fail_during_the_commit(monkeypatch, tmp_path, later, dask.compute)
-    assert pool.open("d/v")[:].tolist() == [0]
-
-
-@pytest.mark.parametrize("has_index", [True, False], ids=["index", "no index"])
+@pytest.mark.parametrize("has_index", [True, False], ids=["index", "key"])
 @pytest.mark.parametrize("remedy", ["append anew", "delay anew", "compute again"])
 def test_rows_that_landed_as_their_computation_failed_are_not_appended_anew(
     pool, monkeypatch, tmp_path, remedy, has_index
 ):
+    """KN5."""
+
     def append(number, **how):
-        rows = day(number, has_index=has_index).chunk()
-        return write_dataset(rows, "d", append_dim="t", pool=pool, **how)
+        rows, key = day(number, has_index=has_index).chunk(), None if has_index else number
+        return write_dataset(rows, "d", append_dim="t", key=key, pool=pool, **how)
 
     write_dataset(day(0, has_index=has_index), "d", pool=pool)
     fail_during_the_commit(monkeypatch, tmp_path, later := append(1, compute=False))
     if remedy == "compute again":
         later.compute()
     else:
-        with pytest.raises(saltpan.Error, match="has landed although its computation failed"):
+        with pytest.raises(saltpan.NotRepeatable, match="already"):
             dask.compute(append(1, compute=remedy == "append anew"))
     append(2)
     assert pool.open("d/v")[:].tolist() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("compute", [by_a_future, dask.compute], ids=["future", "compute"])
+def test_another_process_that_misses_rows_on_their_way_does_not_append_them_anew(
+    stand_ins, pool, monkeypatch, tmp_path, compute
+):
+    """KN5 and ARR7."""
+    anew = """
+        import xarray as xr
+        from saltpan.xarray import write_dataset
+        print(len(saltpan.connect().open("d/v")), flush=True)
+        try:
+            write_dataset(xr.Dataset({"v": ("t", [1.0])}, {"t": [1]}), "d", append_dim="t")
+        except saltpan.NotRepeatable:
+            print("refused", flush=True)
+    """
+
+    def look(_go):
+        others.append(stand_ins.start(1, anew))
+        assert others[0].hear() == "1"
+
+    write_dataset(day(0), "d", pool=pool)
+    later = write_dataset(day(1).chunk(), "d", append_dim="t", compute=False, pool=pool)
+    others = []
+    fail_during_the_commit(monkeypatch, tmp_path, later, compute, look)
+    assert others[0].hear() == "refused"
+    assert pool.open("d/v")[:].tolist() == [0, 1]
 
 
 @pytest.mark.parametrize("remedy", ["go on", "start again"])

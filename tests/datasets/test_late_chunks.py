@@ -308,7 +308,7 @@ def test_a_chunk_that_differs_is_repeated_after_its_worker_has_died(stand_ins, p
 def test_a_delayed_write_leaves_the_results_of_a_computation_in_order(pool, kind):
     """Dask 2026.11 reorders those of collections that have different optimizers."""
     write_dataset(dataset([1.0]), "d", pool=pool)
-    how = {"mode": "w"} if kind == "new" else {"append_dim": "x"}
+    how = {"mode": "w"} if kind == "new" else {"append_dim": "x", "allow_repeats": True}
     later = write_dataset(dataset(da.ones(2)), "d", compute=False, pool=pool, **how)
     assert dask.compute(dask.delayed(int)(1), later, dask.delayed(int)(3)) == (1, None, 3)
     assert dask.compute(later, dask.delayed(int)(2), later) == (None, 2, None)

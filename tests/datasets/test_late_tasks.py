@@ -43,6 +43,7 @@ class Worker:
             monkeypatch.setattr(_dask, "_ask_apart", self._answer)
             monkeypatch.setattr(_dask, "cluster_of_task", lambda: ("scheduler", "worker"))
             monkeypatch.setattr(_dask, "running_tasks", list)
+            monkeypatch.setattr(_dask, "may_be_in_an_actor", lambda: False)
 
     def _is_task(self):
         return threading.get_ident() == self._thread

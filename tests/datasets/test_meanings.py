@@ -152,7 +152,8 @@ def test_labels_that_a_delayed_write_has_yet_to_store_refuse_nothing(pool, write
 )
 def test_added_values_need_the_meaning_of_the_stored_ones(pool, write, name, key, other, same):
     write(given := step(0))
-    for how in ({"mode": "r+"}, {"region": {"time": slice(1)}}, {"append_dim": "time"}):
+    append = {"append_dim": "time", "allow_repeats": True}
+    for how in ({"mode": "r+"}, {"region": {"time": slice(1)}}, append):
         given[name].attrs[key] = other
         with refused(pool, key):
             write(given, **how)

@@ -92,6 +92,8 @@ OPERATIONS = {
     "append": Operation(writing(MORE, **APPEND), OLD),
     "append chunks": Operation(writing(MORE.chunk(), **APPEND), OLD),
     "rewrite": Operation(writing(MORE, **APPEND), ACROSS),
+    "append with a key": Operation(writing(MORE, key="k", **APPEND), OLD),
+    "rewrite with a key": Operation(writing(MORE.chunk(), key="k", **APPEND), ACROSS),
     "overwrite chunks": Operation(writing(-OLD[["u"]].chunk().assign_attrs(a=1), mode="a"), OLD),
     "region": Operation(writing(steps(7, 9), region=REGION), OLD),
     "delayed region": Operation(
@@ -99,7 +101,9 @@ OPERATIONS = {
     ),
     "delayed new": Operation(writing(MORE.chunk(), mode="w", compute=False), is_delayed=True),
     "delayed append": Operation(
-        writing(steps(3, 5).chunk(), compute=False, **APPEND), OLD, is_delayed=True
+        writing(steps(3, 5).chunk(), compute=False, allow_repeats=True, **APPEND),
+        OLD,
+        is_delayed=True,
     ),
     "region chunks": Operation(writing(steps(7, 9).chunk(), region=REGION), OLD),
     "region labels": Operation(

@@ -45,7 +45,9 @@ def test_bounds_in_plain_days_follow_their_time(pool, key, decode_coords):
     ids=lambda it: it[1],
 )
 @pytest.mark.parametrize(
-    "how", [{"append_dim": "time"}, {"region": "auto"}, {"mode": "a"}], ids=str
+    "how",
+    [{"append_dim": "time", "allow_repeats": True}, {"region": "auto"}, {"mode": "a"}],
+    ids=str,
 )
 @pytest.mark.parametrize("is_chunked", [False, True])
 def test_a_write_that_a_replacement_crosses_is_refused(pool, monkeypatch, moment, how, is_chunked):

@@ -34,7 +34,7 @@ def pass_a_day(pool, monkeypatch):
 
 
 DELAYED = {
-    "append": {"append_dim": "time"},
+    "append": {"append_dim": "time", "allow_repeats": True},
     "region": {"region": {"time": slice(0, 2)}},
     "new": {"mode": "w"},
 }

@@ -211,7 +211,9 @@ def test_coordinates_that_are_no_index_are_not_replaced_in_passing(pool, other, 
 @pytest.mark.parametrize("along", ["t", "x"])
 def test_a_delayed_append_that_is_run_again_is_made_once(pool, along):
     write_dataset(ONE, "d", pool=pool)
-    later = write_dataset(ONE.chunk(), "d", append_dim=along, compute=False, pool=pool)
+    later = write_dataset(
+        ONE.chunk(), "d", append_dim=along, allow_repeats=True, compute=False, pool=pool
+    )
     later.compute()
     later.compute()
     assert pool.open("d/v").size == 2
@@ -227,7 +229,9 @@ def test_an_append_that_died_is_done_again_only_if_it_had_not_committed(
         raise KeyboardInterrupt
 
     write_dataset(ONE, "d", pool=pool)
-    later = write_dataset(2 * ONE.chunk(), "d", append_dim="t", compute=False, pool=pool)
+    later = write_dataset(
+        2 * ONE.chunk(), "d", append_dim="t", allow_repeats=True, compute=False, pool=pool
+    )
     commit = Revision.commit
     monkeypatch.setattr(Revision, "commit", die)
     with pytest.raises(KeyboardInterrupt):

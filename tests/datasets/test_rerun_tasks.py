@@ -1,5 +1,7 @@
 """A Dask task that is run again does not append or update twice."""
 
+import contextlib
+import multiprocessing
 import os
 import pickle
 import subprocess
@@ -21,13 +23,13 @@ from standins import wait_until
 ONE = xr.Dataset({"v": (("t", "x"), np.ones((1, 1)))})
 
 
-def append(pool, batch=None):
-    with pool.transaction(pool.open("d/v").append(1), batch=batch) as (rows,):
+def append(pool, batch=None, **how):
+    with pool.transaction(pool.open("d/v").append(1, **how), batch=batch) as (rows,):
         rows[:] = 1
 
 
-def update(pool, batch=None):
-    with pool.transaction(pool.open("d/v").update(0), batch=batch) as (row,):
+def update(pool, batch=None, **how):
+    with pool.transaction(pool.open("d/v").update(0, **how), batch=batch) as (row,):
         row += 1
 
 
@@ -36,60 +38,99 @@ def in_a_batch(pool):
         append(pool, batch)
 
 
-def in_another_task(pool):
-    with pool.batch() as batch, distributed.worker_client() as client:
-        client.submit(append, pool, batch, pure=False).result()
-
-
-def by_the_batchs_id(pool):
-    with pool.batch() as batch, distributed.worker_client() as client:
-        client.submit(connect_and_append, pool._dir, batch.id, pure=False).result()
-
-
-def connect_and_append(dir, batch=None):
-    append(saltpan.connect(dir), batch)
-
-
-def in_a_subtask(pool):
+def in_a_subtask(function, *arguments, **how):
     with distributed.worker_client() as client:
-        client.submit(append, pool, pure=False).result()
+        client.submit(lambda *given: function(*given, **how), *arguments, pure=False).result()
 
 
-def scattered(pool):
+def in_another_task(pool, **how):
+    with pool.batch() as batch:
+        in_a_subtask(append, pool, batch, **how)
+
+
+def by_the_batchs_id(pool, **how):
+    with pool.batch() as batch:
+        in_a_subtask(connect_and_append, pool._dir, batch.id, **how)
+
+
+def connect_and_append(dir, batch=None, **how):
+    append(saltpan.connect(dir), batch, **how)
+
+
+def scattered(pool, **how):
     """PRG9."""
-    with distributed.worker_client() as client:
-        client.submit(update, client.scatter(pool, hash=False), pure=False).result()
+    in_a_subtask(update, distributed.get_client().scatter(pool, hash=False), **how)
 
 
-def connecting_subtask(dir):
-    """LBL2."""
-    with distributed.worker_client() as client:
-        client.submit(connect_and_append, dir, pure=False).result()
-
-
-def two_levels_down(pool):
+def two_levels_down(pool, **how):
+    middle = dask.delayed(lambda dir: in_a_subtask(connect_and_append, dir, **how))
     with distributed.worker_client():
-        dask.delayed(connecting_subtask)(pool._dir, dask_key_name=("middle", uuid4().hex)).compute()
+        middle(pool._dir, dask_key_name=("middle", uuid4().hex)).compute()
 
 
-def delayed(pool):
-    write_dataset(ONE.chunk(), "d", append_dim="t", compute=False, pool=pool).compute()
+def from_a_thread(pool, **how):
+    submit = distributed.get_client().submit
+    ThreadPoolExecutor(1).submit(submit, lambda: append(pool, **how), pure=False).result().result()
+
+
+def in_a_program(pool, **how):
+    code = f"import saltpan\nwith saltpan.connect({pool._dir!r}).open('d/v').append(1, **{how})"
+    command = ["sh", "-c", '"$@"; exit $?', "sh", sys.executable, "-c", f"{code} as x: x[:] = 1"]
+    if problem := subprocess.run(command, stderr=subprocess.PIPE, text=True).stderr:
+        raise (saltpan.NotRepeatable if "NotRepeatable" in problem else OSError)(problem)
+
+
+def in_a_fork(pool, **how):
+    with multiprocessing.get_context("fork").Pool(1) as children:
+        children.apply(connect_and_append, [pool._dir], how)
+
+
+class Appender:
+    def append(self, pool, how):
+        append(pool, **how)
+
+    async def append_in_the_loop(self, pool, how):
+        append(pool, **how)
+
+
+def in_an_actor(method):
+    def call(pool, **how):
+        actor = distributed.get_client().get_dataset("actor").result()
+        getattr(actor, method)(pool, how).result()
+
+    return call
+
+
+def dataset(pool, **how):
+    write_dataset(ONE, "d", append_dim="t", pool=pool, **how)
+
+
+def delayed(pool, **how):
+    write_dataset(ONE.chunk(), "d", append_dim="t", compute=False, pool=pool, **how).compute()
 
 
 CHANGES = {
-    "delayed": delayed,
+    "delayed": lambda pool: delayed(pool, key="k"),
     "append": append,
     "update": update,
     "batch": in_a_batch,
-    "batch by its id": by_the_batchs_id,
-    "subtask": in_a_subtask,
-    "scattered": scattered,
-    "subtask that connects": lambda pool: connecting_subtask(pool._dir),
-    "subtask's subtask": two_levels_down,
     "thread": lambda pool: ThreadPoolExecutor(1).submit(append, pool).result(),
-    "batch of tasks": in_another_task,
-    "dataset": lambda pool: write_dataset(ONE, "d", append_dim="t", pool=pool),
+    "dataset": dataset,
     "rewritten dataset": lambda pool: write_dataset(ONE, "d", append_dim="x", pool=pool),
+}
+BY_OTHERS = {
+    "subtask": lambda pool, **how: in_a_subtask(append, pool, **how),
+    "scattered": scattered,
+    "subtask that connects": lambda pool, **how: in_a_subtask(connect_and_append, pool._dir, **how),
+    "subtask's subtask": two_levels_down,
+    "thread's subtask": from_a_thread,
+    "subtask's dataset": lambda pool, **how: in_a_subtask(dataset, pool, **how),
+    "batch of tasks": in_another_task,
+    "batch by its id": by_the_batchs_id,
+    "program": in_a_program,
+    "forked child": in_a_fork,
+    "actor": in_an_actor("append"),
+    "actor's coroutine": in_an_actor("append_in_the_loop"),
 }
 
 
@@ -182,57 +223,83 @@ def test_a_worker_that_dies_at_its_commit_leaves_the_rows_once(
     assert array[:].tolist() == [1]
 
 
-def test_a_retry_does_not_repeat_the_append_of_its_subtask(pool, client, tmp_path):
-    client.submit(lambda: (in_a_subtask(pool), fail_once(tmp_path / "ran")), retries=1).exception()
-    assert total(pool) == 1
+@pytest.mark.parametrize("kind", BY_OTHERS)
+def test_what_a_task_has_others_append_needs_a_key_and_is_then_made_once(
+    pool, client, tmp_path, kind
+):
+    """LBL2."""
 
-
-def test_a_retry_does_not_repeat_a_subtask_that_connects_by_itself(pool, client, tmp_path):
-    def task(dir):
-        with distributed.worker_client() as inner:
-            inner.submit(connect_and_append, dir, pure=False).result()
+    def task(how):
+        BY_OTHERS[kind](pool, **how)
         fail_once(tmp_path / "ran")
 
-    client.submit(task, pool._dir, retries=1).exception()
+    def error_of(**how):
+        (tmp_path / "ran").unlink(missing_ok=True)
+        return client.submit(task, how, retries=1, pure=False).exception(120)
+
+    if "actor" in kind:
+        client.publish_dataset(actor=client.submit(Appender, actor=True))
+    assert "give it a `key=`" in str(error_of())
+    assert total(pool) == 0
+    assert isinstance(error_of(key="k"), saltpan.NotRepeatable)
     assert total(pool) == 1
+    error_of(allow_repeats=True)
+    assert total(pool) > 1
 
 
-def test_a_retry_is_not_refused_for_the_subtask_of_another_task(pool, client, tmp_path):
+def test_a_retry_goes_on_behind_the_keys_that_it_has_committed(pool, client, tmp_path):
     def task():
-        (tmp_path / "begun").touch()
-        wait_until((tmp_path / "go").exists, "the other task")
-        fail_once(tmp_path / "ran")
-        connecting_subtask(pool._dir)
+        for key in range(3):
+            with contextlib.suppress(saltpan.NotRepeatable):
+                append(pool, key=key)
+            fail_once(tmp_path / "ran")
 
-    retried = client.submit(task, retries=1)
-    wait_until((tmp_path / "begun").exists, "the first run")
-    client.submit(connecting_subtask, pool._dir).result(120)
-    (tmp_path / "go").touch()
-    retried.result(120)
-    assert total(pool) == 2
+    client.submit(task, retries=1).result(120)
+    assert total(pool) == 3
 
 
-@pytest.mark.parametrize("order", ["saltpan, distributed", "distributed, saltpan"])
-def test_subtasks_are_followed_in_a_worker_that_has_not_connected(order):
-    code = f"""if True:
-        import {order}
-        def task():
-            with distributed.worker_client() as client:
-                return client.submit(lambda: saltpan._subtasks.submitters()).result()
-        with distributed.Client(processes=False, n_workers=1, dashboard_address=":0") as client:
-            print([key for key, _ in client.submit(task, key="parent").result()])
-    """
-    assert subprocess.check_output([sys.executable, "-c", code], text=True) == "['parent']\n"
-
-
-@pytest.mark.open_bug("LBL2")
-def test_a_retry_does_not_repeat_the_append_of_a_program_that_it_starts(pool, client, tmp_path):
-    def task(dir):
-        code = f"import saltpan\nwith saltpan.connect({dir!r}).open('d/v').append(1) as x: x[:] = 1"
-        subprocess.run([sys.executable, "-c", code], check=True)
+def test_a_subtask_appends_labels_once_without_a_key(pool, client, tmp_path):
+    def task():
+        in_a_subtask(write_dataset, ONE.assign_coords(t=[1]), "e", append_dim="t", pool=pool)
         fail_once(tmp_path / "ran")
 
-    client.submit(task, pool._dir, retries=1).exception()
+    write_dataset(ONE.assign_coords(t=[0]), "e", pool=pool)
+    assert isinstance(client.submit(task, retries=1).exception(120), saltpan.NotRepeatable)
+    assert pool.open("e/t")[:].tolist() == [0, 1]
+
+
+def test_the_clients_tasks_need_no_key_beside_subtasks_and_actors(pool, client):
+    actor = client.submit(Appender, actor=True).result()
+    client.submit(in_a_subtask, append, pool, allow_repeats=True).result(120)
+    client.submit(append, pool).result(120)
+    append(pool)
+    actor.append(pool, {"key": "k"}).result()
+    assert total(pool) == 4
+
+
+@pytest.mark.parametrize("place", ["subtask", "thread's subtask", "program"])
+def test_a_key_is_needed_although_the_worker_has_never_imported_saltpan(stand_ins, pool, place):
+    """LBL2."""
+    code = "import saltpan\nwith saltpan.connect().open('log').append(1) as x: x[:] = 1"
+
+    def task():
+        assert "saltpan" not in sys.modules
+        if place == "program":
+            return subprocess.run([sys.executable, "-c", code], capture_output=True).stderr
+        submit = distributed.get_client().submit
+        if place == "subtask":
+            return submit(exec, code, {}).exception()
+        return ThreadPoolExecutor(1).submit(submit, exec, code, {}).result().exception()
+
+    array = pool.create("log", 0)
+    with two_workers(stand_ins, threads=2) as client:
+        assert "give it a `key=`" in str(client.submit(task).result(120))
+    assert len(array) == 0
+
+
+def test_a_workers_program_may_be_allowed_to_repeat(pool, client, monkeypatch):
+    monkeypatch.setenv("SALTPAN_ALLOW_REPEATS", "1")
+    client.submit(in_a_program, pool).result(120)
     assert total(pool) == 1
 
 

@@ -500,7 +500,7 @@ def test_undecoded_times_are_appended_with_their_bounds(pool):
     time = ("time", [1], {"units": "days since 2020-01-01", "bounds": "bounds"})
     raw = xr.Dataset({"bounds": (("time", "end"), [[0, 2]])}, {"time": time})
     write_dataset(raw, "d", pool=pool)
-    write_dataset(raw, "d", append_dim="time", pool=pool)
+    write_dataset(raw, "d", append_dim="time", allow_repeats=True, pool=pool)
     assert pool.open("d/bounds")[:].tolist() == [[0, 2]] * 2
 
 

@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char, c_int, c_void};
 use std::sync::Mutex;
 
 use saltpan_client::{BeginOptions, PinnedSpan, Pool, Transaction, View};
-use saltpan_proto::{Error, Intent, Result, TxnId, Version};
+use saltpan_proto::{Error, Intent, Reason, Result, TxnId, Version};
 
 use crate::argument::{
     Out, buffer, give, give_list, give_shape, items, required, text, timeout, unsigned,
@@ -90,6 +90,14 @@ unsafe fn begin(
     // SAFETY: the header's contract.
     let ranges = unsafe { items(ranges, unsigned(count, "the number of ranges")?, "ranges") }?;
     let declared = ranges.iter().map(Range::declare).collect::<Result<Vec<_>>>()?;
+    let adds =
+        declared.iter().any(|it| matches!(it.0.intent, Intent::Append(_) | Intent::Update(_)));
+    if adds && saltpan_client::may_be_repeated_by_dask() {
+        return Err(Reason::NotRepeatable.error(
+            "a Dask worker has started this program, and a repeat of its task would append or update \
+             twice; use a write range, or set SALTPAN_ALLOW_REPEATS=1 if that does no harm",
+        ));
+    }
     let options = BeginOptions {
         may_defer_lock: false,
         at: options.map(|options| Version(options.version)).filter(|at| at.0 != 0),

@@ -29,6 +29,11 @@ fn system_call_advice() -> Option<&'static str> {
 }
 
 #[pyfunction]
+fn may_be_repeated_by_dask() -> bool {
+    saltpan_client::may_be_repeated_by_dask()
+}
+
+#[pyfunction]
 fn default_mode() -> u16 {
     saltpan_client::default_mode()
 }
@@ -62,6 +67,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(call::silent_peers, module)?)?;
     module.add_function(wrap_pyfunction!(check_not_staged, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
+    module.add_function(wrap_pyfunction!(may_be_repeated_by_dask, module)?)?;
+    module.add_function(wrap_pyfunction!(view::set_array_method, module)?)?;
     module.add_function(wrap_pyfunction!(export::deflate, module)?)?;
     module.add_function(wrap_pyfunction!(legacy::convert_arrays, module)?)?;
     module.add_function(wrap_pyfunction!(room::compressed_bytes, module)?)?;

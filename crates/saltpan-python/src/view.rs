@@ -45,6 +45,11 @@ impl View {
         self.inner.as_ptr().addr()
     }
 
+    #[getter]
+    fn is_writable(&self) -> bool {
+        self.inner.is_writable()
+    }
+
     /// `starts` is an array of 64-bit offsets.
     fn forecast(&self, starts: &[u8], run_bytes: u64) {
         self.inner
@@ -55,6 +60,21 @@ impl View {
         let span = waiting(py, || self.inner.pin(start..stop))?;
         Ok(PinnedSpan { inner: Mutex::new(Some(span)) })
     }
+}
+
+/// Replaces a method of `numpy.ndarray`, which takes no assignment. See `saltpan._pickling`.
+#[pyfunction]
+pub fn set_array_method(py: Python<'_>, name: &str, method: Py<PyAny>) -> PyResult<()> {
+    let ndarray = py.import("numpy")?.getattr("ndarray")?;
+    // SAFETY: this gives a new reference to the dict of a live object, or null and an error.
+    let methods = unsafe {
+        let dict = ffi::PyObject_GenericGetDict(ndarray.as_ptr(), std::ptr::null_mut());
+        Bound::from_owned_ptr_or_err(py, dict)
+    }?;
+    methods.set_item(name, method)?;
+    // SAFETY: it is a type, whose cache of methods must now be dropped.
+    unsafe { ffi::PyType_Modified(ndarray.as_ptr().cast()) };
+    Ok(())
 }
 
 /// Bytes of a view that stay in memory until this is released or dropped.

@@ -22,7 +22,6 @@ from saltpan._reruns import at_most_once
 from saltpan._revision import Gate, Revision
 from saltpan.errors import Conflict
 from saltpan.pool import Pool
-from saltpan.xarray import _stragglers
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
 from saltpan.xarray._store import Mode, Region, SaltpanStore
 from saltpan.xarray._writer import End, Writer
@@ -50,6 +49,8 @@ def write_dataset(
     # fill one dataset or append; the gain was not measured. Use it for one that is too large for
     # one call. See journal/bug-DS25-template-reads-as-zero.md.
     template: bool = False,
+    key: str | int | None = None,
+    allow_repeats: bool = False,
     pool: Pool | str | os.PathLike[str] | None = None,
 ) -> Any:
     """Write a dataset into the pool, each variable as the array `name/variable`.
@@ -71,6 +72,7 @@ def write_dataset(
         group: A path under `name` to write at.
         encoding: How to encode new variables, by their names.
         append_dim: The dimension to add to. A variable of which it is not the first is rewritten.
+            If a label of its index is stored already, the append raises `NotRepeatable`.
         region: The part to overwrite, such as `{"time": slice(10, 20)}`. "auto", for the whole
             mapping or in place of a slice, finds it by the coordinates.
         unlimited_dims: The dimensions that an export to netCDF is to make unlimited.
@@ -81,6 +83,9 @@ def write_dataset(
         template: Never write the Dask arrays, and only make room for them, in an append too. They
             read as their fill value until regions of them are written. With either, values that are
             stored already stay, at their old labels, until they are overwritten.
+        key: A name for an append, which raises `NotRepeatable` if you have made one with that key.
+            Without an index, a delayed append needs one, as does one in a subtask of Dask.
+        allow_repeats: Append even if the labels are stored already, or if Dask may do it twice.
         pool: A `Pool`, or a stand-in pool's directory.
 
     Returns:
@@ -92,13 +97,14 @@ def write_dataset(
     connection, root, name = to_pool(pool), group_name(name, None), group_name(name, group)
 
     def plan() -> Writer:
-        store = SaltpanStore(connection, name, mode, append_dim, region)
+        store = SaltpanStore(
+            connection, name, mode, append_dim, region, key=key, allow_repeats=allow_repeats
+        )
         writer = Writer(connection, name, store.mode, root)
         store.add(given, encoding, writer, unlimited_dims)
         return writer
 
-    labels = None if append_dim is None else given.indexes.get(append_dim)
-    stragglers = _stragglers.of(connection, name)
+    is_checked = key is None and not allow_repeats
 
     def write(
         *,
@@ -110,13 +116,14 @@ def write_dataset(
         with Revision(connection, gate) as revision, contextlib.ExitStack() as stack:
             if append_dim is not None:
                 stack.enter_context(_locks.append_lock(connection, name, revision))
-                revision.is_repeat_harmless = ends is not None  # A delayed one has its receipt.
+                # A delayed one has its receipt.
+                revision.is_repeat_harmless = ends is not None or not is_checked
             if turn is not None:
                 turn.take()
                 revision.leave_receipt(turn.receipt.name)
             for tries_left in reversed(range(_APPEND_TRIES)):
                 writer = plan()
-                _stragglers.check_not_repeated(connection, stragglers, writer.ends, labels)
+                revision.is_anonymous = not writer.has_new_labels
                 try:
                     with revision.attempt():
                         if ends:
@@ -133,20 +140,18 @@ def write_dataset(
             turn.place.has_landed = True
         return rest
 
-    def append_once(turn: Turn, own: _stragglers.Straggler, _inputs: object, gate: Gate) -> None:
+    def append_once(turn: Turn, ends: Mapping[str, End], _inputs: object, gate: Gate) -> None:
         @contextlib.contextmanager
-        def in_turn() -> Iterator[str | None]:
-            with gate() as veto:
+        def in_turn() -> Iterator[None]:
+            with gate():
                 turn.check_is_next()
-                yield veto
+                yield
 
-        if isinstance(own, _stragglers.Own):  # A local scheduler is computing it.
-            own.forget()
         with outliving_its_node():
             turn.wait()
             turn.receipt.once(
-                lambda: write(compute=True, gate=in_turn, turn=turn, ends=own.ends),
-                lambda: plan().ends() == own.ends,
+                lambda: write(compute=True, gate=in_turn, turn=turn, ends=ends),
+                lambda: plan().ends() == ends,
             )
 
     if append_dim is not None and not (compute or template):
@@ -155,13 +160,18 @@ def write_dataset(
         turn = _turns.Turn(connection, name, append_dim)
         if turn.is_behind or any(each.chunks for each in given.variables.values()):
             given, encoding = _detached(given), copy.deepcopy(encoding)
-            ends = plan().ends()  # Raises now what can be known now.
-            _stragglers.check_not_repeated(connection, stragglers, lambda: ends, labels)
-            # A task that is run again would make another delayed write, with another receipt.
-            with at_most_once(connection, None):
-                own = _stragglers.Own((connection.id, name), turn.receipt.name, ends, labels)
+            planned = plan()  # Raises now what can be known now.
+            if is_checked and not planned.has_new_labels:
+                raise ValueError(
+                    f"{append_dim!r} has no labels, and a delayed append may land although its "
+                    "computation has failed, so a second try could double the rows; give it a "
+                    "`key=` that names them, or `allow_repeats=True`"
+                )
+            if is_checked:  # A task that is run again may make one with other labels.
+                with at_most_once(connection, None):
+                    pass
             inputs = _computation.Inputs(it.data for it in given.variables.values() if it.chunks)
-            return turn.delay(partial(append_once, turn, own, inputs))
+            return turn.delay(partial(append_once, turn, planned.ends(), inputs))
     elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:
         from saltpan.xarray import _turns  # Another thread may be half way through importing it.
 

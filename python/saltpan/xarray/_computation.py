@@ -1,10 +1,12 @@
 """A delayed write commits only while its computation is under way.
 
 Dask cannot stop a running task, so one may go on after `dask.compute` has raised for another. A
-cluster's scheduler can be asked about that, and `_veto` refuses a commit that has already asked.
-The local schedulers tell a callback, which waits for a commit that is being sent, so nothing lands
-once they have raised. Dask hides its callbacks from a local computation that starts while another
-runs. That one is looked for among the threads.
+cluster's scheduler can be asked about that. The local schedulers tell a callback, which waits for a
+commit that is being sent. Dask hides its callbacks from a local computation that starts while
+another runs. That one is looked for among the threads.
+
+A commit that has passed this gate may land after `compute` has raised. It holds its locks by then,
+so later writes come behind it, and a later append finds its labels or its key.
 """
 
 import contextlib
@@ -22,9 +24,12 @@ from saltpan._dask import is_in_a_task, is_released
 from saltpan._revision import Gate
 from saltpan._submitted import keep_while_submitted
 from saltpan.errors import Unavailable
-from saltpan.xarray._veto import GIVEN_UP, Veto
 
 _IN_STATE = "saltpan-runs"
+
+
+class _ReleasedError(Exception):
+    """A cluster's scheduler no longer wants this task."""
 
 
 class Inputs:
@@ -54,11 +59,16 @@ class _Run:
             pass
 
     @contextlib.contextmanager
-    def gate(self, veto: Veto) -> Iterator[str | None]:
+    def gate(self) -> Iterator[None]:
         with self._committing:
-            if not self._is_wanted or self._is_over() or is_released():
-                raise Unavailable(GIVEN_UP)
-            yield veto.heeded
+            if not self._is_wanted or self._is_over():
+                raise Unavailable(
+                    "the computation of this delayed write has failed or was cancelled, so nothing "
+                    "was changed; compute it again"
+                )
+            if is_released():
+                raise _ReleasedError
+            yield
 
 
 _RUNS: dict[Hashable, _Run] = {}
@@ -71,7 +81,7 @@ def watch() -> None:
 
 
 @contextlib.contextmanager
-def task(veto: Veto) -> Iterator[Gate]:
+def task() -> Iterator[Gate]:
     """Wraps a task, and gives the gate for its commit."""
     frame: Any = sys._getframe()
     while frame and frame.f_code is not execute_task.__code__:  # Dask tells no task its key.
@@ -82,8 +92,10 @@ def task(veto: Veto) -> Iterator[Gate]:
     unreported = _Run(partial(_is_over, key)) if is_local and not is_in_a_task() else _Run()
     run = _RUNS.pop(key, unreported)
     try:
-        with veto.heeding():
-            yield partial(run.gate, veto)
+        yield run.gate
+    except _ReleasedError:
+        # Dask gives this run to a client that computes the write again at once, with its error.
+        raise sys.modules["distributed"].Reschedule from None
     finally:
         watch()  # A nested computation that outlasts the outer one leaves Dask with no callbacks.
 

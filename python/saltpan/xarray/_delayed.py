@@ -40,7 +40,6 @@ from saltpan.xarray._coding import Codec
 from saltpan.xarray._labels import Place, Slices
 from saltpan.xarray._receipt import Receipt
 from saltpan.xarray._values import Source, Write
-from saltpan.xarray._veto import Veto
 
 CheckLabels = Callable[[Revision], None]
 
@@ -66,14 +65,13 @@ def delay(
         return _Steps(published, receipt, check_labels).graph(sources)
     # A batch ends in the process that opened it, so this is a single task.
     inputs = _computation.Inputs(each.source.variable.data for each in published)
-    store = partial(_store_once, published, receipt, Veto(pool), check_labels, stripes, inputs)
+    store = partial(_store_once, published, receipt, check_labels, stripes, inputs)
     return delayed(store, pure=False)()
 
 
 def _store_once(
     writes: Sequence[Write],
     receipt: Receipt,
-    veto: Veto,
     check_labels: CheckLabels,
     stripes: Sequence[Place],
     _inputs: _computation.Inputs,
@@ -91,7 +89,7 @@ def _store_once(
             revision.leave_receipt(receipt.name)
             revision.commit()
 
-    with _computation.task(veto) as gate, outliving_its_node():
+    with _computation.task() as gate, outliving_its_node():
         receipt.once(store, lambda: all(each.is_untouched() for each in writes))
         _wait_until_shown(writes[0].array)
 
@@ -204,7 +202,6 @@ class _Steps:
         self._receipt, self._check_labels = receipt, check_labels
         self._pool: Pool = writes[0].array.pool
         self._stages = _Stages(self._pool, writes[0].array._id)
-        self._veto = Veto(self._pool)
 
     def graph(self, sources: Sequence[Any]) -> Delayed:
         """All of them, given the Dask array of each variable."""
@@ -246,7 +243,7 @@ class _Steps:
 
     def finish(self, _attempt: object, places: Sequence[Sequence[int | None]]) -> None:
         """The last task. `places` has what each chunk's task gave, by variable."""
-        with _computation.task(self._veto) as gate, outliving_its_node():
+        with _computation.task() as gate, outliving_its_node():
             with _unless_made(self._receipt), Revision(self._pool, gate) as revision:
                 hidden = self._stages.arrays()
                 if any(id not in hidden for ids in places for id in ids):

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 
 from saltpan._hidden import KEPT_S, RESUMABLE_PREFIX
-from saltpan.errors import AlreadyExists, Error, NotFound, Refused, Unavailable
+from saltpan.errors import AlreadyExists, Error, NotFound, NotRepeatable, Refused, Unavailable
 from saltpan.pool import Pool
 
 
@@ -50,6 +50,6 @@ class Receipt:
         """The block may fail because another run of the write has gone first. Then all is done."""
         try:
             yield
-        except (AlreadyExists, NotFound, Refused, Unavailable, ValueError):
+        except (AlreadyExists, NotFound, NotRepeatable, Refused, Unavailable, ValueError):
             if not self.exists():
                 raise

@@ -22,7 +22,7 @@ from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import Error, NotFound, PermissionDenied
 from saltpan.pool import Pool
-from saltpan.xarray import _coding, _meaning, _time_bounds
+from saltpan.xarray import _coding, _meaning, _repeats, _time_bounds
 from saltpan.xarray._backend import flat_variables
 from saltpan.xarray._coding import Codec, is_time
 from saltpan.xarray._labels import Given, Labels, Place, refusing_if_replaced
@@ -54,6 +54,9 @@ class SaltpanStore(WritableCFDataStore):
         mode: Mode | None = None,
         append_dim: Hashable | None = None,
         region: Region | None = None,
+        *,
+        key: str | int | None = None,
+        allow_repeats: bool = False,
     ) -> None:
         mode = mode or ("a" if append_dim is not None else "w-" if region is None else "r+")
         if mode not in get_args(Mode):
@@ -62,7 +65,10 @@ class SaltpanStore(WritableCFDataStore):
             raise ValueError("cannot set append_dim unless mode is 'a', 'a-' or None")
         if region is not None and (mode in ("w", "w-") or append_dim is not None):
             raise ValueError("cannot set region together with append_dim, or mode 'w' or 'w-'")
+        if append_dim is None and (key is not None or allow_repeats):
+            raise ValueError("key and allow_repeats are for an append, so they need append_dim")
         self.pool, self.name, self.mode = pool, name, mode
+        self._key, self._allow_repeats = key, allow_repeats
         self._append_dim, self._asked_region = append_dim, region
         self._region: dict[Hashable, slice] = {}
         self._stored: dict[Any, xr.Variable] = {}
@@ -136,6 +142,11 @@ class SaltpanStore(WritableCFDataStore):
         self._create(new, check_encoding_set, plan)
         for name in variables.keys() - new.keys():
             self._change(name, variables[name], plan)
+        if self._key is not None:
+            grown = (
+                it for it in self._layout.variables if self._append_dim in self._raw(it.path).dims
+            )
+            plan.key = _repeats.checked_key(self.pool, next(grown).data, self._key, plan.is_rewrite)
         if self.mode != "r+":
             merge = partial(_merged_group, attributes, unlimited_dims)
             plan.additions.set_group(self.name, merge, self._layout if self._exists else None)
@@ -657,6 +668,8 @@ class SaltpanStore(WritableCFDataStore):
             source.codec.check_distinct(variable.values, last)
         if self._append_dim in variable.dims:
             self._check_meaning(name, variable, plan.labels)
+            if variable.dims == (name,) and not self._allow_repeats:
+                plan.has_new_labels = _repeats.check_labels(self.name, stored, source)
             plan.append(stored, source, source.variable.dims.index(self._append_dim))
         elif self.mode != "a-" or self._append_dim is None:
             self._check_meaning(name, variable, plan.labels)

@@ -18,7 +18,6 @@ from saltpan.errors import Error, Unavailable
 from saltpan.pool import STAGING_PREFIX, Pool
 from saltpan.xarray import _computation
 from saltpan.xarray._receipt import Receipt
-from saltpan.xarray._veto import Veto
 
 _KEY = "saltpan-append-"
 _last_turns = threading.local()
@@ -39,11 +38,11 @@ class _Place:
 class _Job:
     """An append that knows its task's key, which Dask forgets when it fuses tasks."""
 
-    def __init__(self, key: str, append: Callable[[Gate], None], veto: Veto) -> None:
-        self.key, self._append, self._veto = key, append, veto
+    def __init__(self, key: str, append: Callable[[Gate], None]) -> None:
+        self.key, self._append = key, append
 
     def __call__(self, *_earlier: object) -> None:
-        with _computation.task(self._veto) as gate:
+        with _computation.task() as gate:
             self._append(gate)
 
 
@@ -103,7 +102,7 @@ class Turn:
         Callback.active.add(_CHAIN_AT_START)
         _computation.watch()
         key = self._task(self.place.number)
-        job = _Job(key, append, Veto(self._pool))
+        job = _Job(key, append)
         return _Append(key, {key: (job,)})  # type: ignore[no-untyped-call]
 
     def _task(self, number: int) -> str:

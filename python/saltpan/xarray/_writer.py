@@ -12,6 +12,7 @@ import numpy as np
 import xarray as xr
 
 from saltpan import _dataset, _locks, _staging
+from saltpan._keys import Key
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import AlreadyExists, Conflict, Refused
@@ -44,6 +45,10 @@ class Writer:
         self.pool, self._name, self._mode, self._root = pool, name, mode, root or name
         self.labels = Labels()
         self.additions = Additions(pool, name)
+        self.key: Key | None = None
+        """The append's, whose receipt goes into the same commit."""
+        self.has_new_labels = False
+        """Whether it appends labels by which its repeat would be known."""
         self._new = self.additions.dataset
         self._writes: list[Write] = []
         self._appends: list[tuple[_dataset.Variable, Source, int]] = []
@@ -249,7 +254,8 @@ class Writer:
         ranges = [each.array.write(each.index) for each in eager]
         for old, source, _ in appends:
             revision.expect(old.data._id, old.data.name, length=old.data.version)
-            ranges.append(_dataset.reopen(old.data).append(source.variable.shape[0]))
+            rows = source.variable.shape[0]  # The revision looks out for a repeat.
+            ranges.append(_dataset.reopen(old.data).append(rows, allow_repeats=True))
         for each in (each for each in (*chunked, *eager) if not each.is_staged):
             each.expect(revision)
         with contextlib.ExitStack() as stack:
@@ -259,11 +265,13 @@ class Writer:
                 writes = [*chunked, *eager]
                 batch = stack.enter_context(open_batch(self.pool, revision, writes, stripes))
             store_chunks(chunked, batch)
-            if not ranges:
+            if not (ranges or self.key):
                 yield
                 return
             transaction = self.pool.transaction(*ranges, batch=batch)
-            is_carrier = not batch and (appends or not all(each.is_staged for each in eager))
+            transaction._keys = [self.key] if self.key else []
+            is_visible = appends or self.key or not all(each.is_staged for each in eager)
+            is_carrier = not batch and is_visible
             if is_carrier:
                 stack.enter_context(revision.carried_by(transaction))
             with contextlib.nullcontext() if is_carrier else transaction.copying():

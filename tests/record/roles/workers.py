@@ -74,13 +74,17 @@ class Workers(Trials):
 
     def compute_again(self, op, node, name):
         """After an error the same delayed append is computed again, and must land once."""
+        from saltpan import NotRepeatable
         from saltpan.xarray import write_dataset
 
         self.start_workers(self.sites)
         pool = self.pool(node)
         write_dataset(steps(0, 2), name, pool=pool)
         more = self.chunks(pool).isel(time=slice(2, None))
-        append = write_dataset(more, name, append_dim="time", pool=pool, compute=False)
+        delay = lambda pool: write_dataset(
+            more, name, append_dim="time", key="rest", pool=pool, compute=False
+        )
+        append = delay(pool)
         for _ in range(self.draw.choice([1, 2])):
             is_made = False
             while not is_made and self.running(0.1):
@@ -91,6 +95,9 @@ class Workers(Trials):
             found = self.persist("look", lambda pool: contents(pool, name))
             allowed = [0, STEPS], *[[0, 2]] * (not is_made)
             self.claim(op, [52, 57], "a delayed append did not land once", found, *allowed)
+        if is_made:
+            end = self.answer(lambda: delay(self.pool(node)), NotRepeatable)
+            self.claim(op, [52], "an append's key was taken twice", end, "NotRepeatable")
 
     def write_once(self, op, node, name):
         """The chunks of a region appear together, and as the call said."""

@@ -14,6 +14,9 @@ const RESUMABLE_S: u64 = 24 * 3600;
 /// The stage of a delayed write goes on with `ARRAY-VERSION-`. It can be published only if that array
 /// has not been overwritten since that version.
 const DELAYED_PREFIX: &str = ".staging/import-for-";
+/// A table of the receipts of keys goes on with `UID-ID`. It is reserved for that user, and is kept as
+/// long as the array or group with that id (python/saltpan/_keys.py).
+const KEYS_PREFIX: &str = ".staging/keys-";
 /// One scan looks at about this many names, and each stage is judged by as many.
 const MAX_SCANNED: usize = 4096;
 const MAX_FOUND: usize = 16;
@@ -58,6 +61,9 @@ impl Directory {
         let mut contents =
             self.arrays.tree.under(stage).take(MAX_SCANNED).inspect(|_| *scanned += 1);
         let name = self.arrays.name(stage);
+        if let Some((_, subject)) = user_and_subject_of_keys(&name) {
+            return self.arrays.existing(subject).is_err();
+        }
         !self.arrays.get(stage).is_some_and(|record| self.is_locked_from(record, 0))
             && (!name.starts_with(RESUMABLE_PREFIX)
                 || condition_in(&name).is_some_and(|(id, since)| self.is_overwritten(id, since))
@@ -67,6 +73,12 @@ impl Directory {
     fn is_overwritten(&self, id: ArrayId, since: Version) -> bool {
         !self.arrays.existing(id).is_ok_and(|array| array.last_overwrite <= since)
     }
+}
+
+/// Those in the name of a table of receipts.
+pub(crate) fn user_and_subject_of_keys(name: &str) -> Option<(u32, ArrayId)> {
+    let (uid, id) = name.strip_prefix(KEYS_PREFIX)?.split_once('-')?;
+    Some((uid.parse().ok()?, ArrayId(id.parse().ok()?)))
 }
 
 /// The array and the version in the name of a delayed write's stage.

@@ -235,6 +235,26 @@ fn a_resumable_import_is_deleted_a_day_after_its_last_write_unless_it_is_locked(
 }
 
 #[test]
+fn a_table_of_receipts_is_its_users_and_lasts_as_long_as_its_array() {
+    let mut pool = Pool::new(3);
+    let name = format!(".staging/keys-1-{}", pool.create(spec("log", &[0])).0);
+    let squatting = Edit::CreateArray { spec: spec(&name, &[10]), mode: None };
+    assert!(matches!(
+        pool.edit(2, squatting),
+        Err(Error { kind: ErrorKind::PermissionDenied, .. })
+    ));
+    let stage = pool.create(spec(&name, &[10]));
+    let is_kept = |pool: &mut Pool| {
+        pool.must(Command::Maintenance(Maintenance::SetDate { unix_s: 999 * 24 * 3600 }));
+        pool.must(Command::Maintenance(Maintenance::DeleteAbandoned { stage }));
+        pool.directory.query(&Query::Array { name: name.clone() }).is_ok()
+    };
+    assert!(is_kept(&mut pool));
+    pool.catalog(1, CatalogChange::Delete { name: "log".into() }).unwrap();
+    assert!(!is_kept(&mut pool));
+}
+
+#[test]
 fn shared_bytes_last_until_their_last_array_goes_and_their_loss_is_loud_in_each() {
     let mut pool = Pool::new(5);
     let (source, copy) = (pool.create(spec("a", &[100])), pool.create(spec("b", &[100])));

@@ -8,6 +8,7 @@ use super::{Draft, taken};
 use crate::arrays::Array;
 use crate::arrays::kind;
 use crate::budget::{CREATE_STEPS, FREE_STEPS, KEY_STEPS, VISIT_STEPS, steps_to_copy};
+use crate::commands::abandoned::user_and_subject_of_keys;
 use crate::rules::names::{missing, not_owned};
 use crate::rules::permissions::{check_mode, may_remove, may_remove_any};
 use crate::tree::STAGING;
@@ -49,6 +50,8 @@ impl Draft<'_> {
             return Err(missing(&self.plan.tree, name, "group"));
         } else if !self.access(parent).may_write(self.user) {
             return Err(self.may_not_change(parent));
+        } else if user_and_subject_of_keys(name).is_some_and(|(uid, _)| uid != self.user.uid) {
+            return Err(Error::permission_denied(format!("{name:?} is reserved for another user")));
         } else if let Some(uid) = user_of_job_record(name).filter(|&uid| uid != self.user.uid)
             && !self.user.operator
             && self.directory.follows(Rules::Format9)
