@@ -3,7 +3,7 @@
 import json
 import os
 
-from saltpan import _forecast, _mpi, _native
+from saltpan import _forecast, _mpi, _native, _pickling
 from saltpan._failover import Route, note_route
 from saltpan.errors import Unavailable
 
@@ -22,6 +22,7 @@ class Client:
         self.id = self._native.pool_id
         self._route = Route(self.id, dir, node)
         _forecast.install()
+        _pickling.install()
         _mpi.look_up_again()
 
     @property

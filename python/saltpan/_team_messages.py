@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from saltpan._masks import may_be_masked
 from saltpan._memory import SLAB_BYTES
+from saltpan._pickling import is_in_a_write_view
 
 _TINY_BYTES = 16 << 10
 """An array of this size is not worth a round of its own."""
@@ -63,6 +64,8 @@ class _Pickler(pickle.Pickler):
             return NotImplemented
         if value.nbytes <= max(self._room_bytes, _TINY_BYTES):
             self._room_bytes -= value.nbytes
+            if is_in_a_write_view(value):  # A message is a value, which its receiver may change.
+                return value.copy("A").__reduce__()
             return NotImplemented
         self.arrays.append(value)
         return _LargeArray, (len(self.arrays) - 1,)

@@ -1,0 +1,105 @@
+"""A worker that fills its copy of a write view raises, and one that reads it gets its values."""
+
+import copy
+import multiprocessing
+import pickle
+import subprocess
+import sys
+from concurrent.futures import ProcessPoolExecutor
+
+import dask.array as da
+import distributed
+import joblib
+import numpy as np
+import pytest
+
+FILL = np.ndarray.fill
+
+
+def by_joblib(function, calls):
+    return joblib.Parallel(2)(joblib.delayed(function)(*each) for each in calls)
+
+
+def by_a_pool(method):
+    def run(function, calls):
+        with multiprocessing.get_context(method).Pool(1) as workers:
+            return workers.starmap(function, calls)
+
+    return run
+
+
+def by_an_executor(method):
+    def run(function, calls):
+        with ProcessPoolExecutor(1, multiprocessing.get_context(method)) as workers:
+            return [workers.submit(function, *each).result() for each in calls]
+
+    return run
+
+
+def cluster():
+    return distributed.Client(n_workers=1, threads_per_worker=1, dashboard_address=":0")
+
+
+def by_dask(function, calls):
+    with cluster() as client:
+        return [client.submit(function, *each).result() for each in calls]
+
+
+WAYS = {"joblib": by_joblib, "dask": by_dask}
+WAYS |= {f"pool, {it}": by_a_pool(it) for it in ("fork", "spawn")}
+WAYS |= {f"executor, {it}": by_an_executor(it) for it in ("fork", "spawn")}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_workers_read_a_write_view_and_cannot_fill_it(pool, way):
+    for width in (4, 300_000):  # A private copy; and rows that joblib maps from files.
+        array = pool.create(f"out-{width}", (2, width), "f4")
+        with array.write() as y:
+            y[:] = 2
+            calls = [(y[0],), (y[:, 1],)]
+            assert WAYS[way](np.sum, calls) == [2 * width, 4]
+        with pytest.raises(ValueError, match="read-only"), array.update() as y:
+            WAYS[way](FILL, [(row, 1) for row in y])
+        assert (array[:] == 2).all()
+
+
+def test_dask_stores_into_a_write_view_only_with_threads(pool):
+    array = pool.create("out", (4, 4), "f4")
+    with cluster(), pytest.raises(ValueError, match="read-only"), array.write() as y:
+        da.store(da.ones((4, 4), chunks=2), y, lock=False)
+    with pytest.raises(ValueError, match="read-only"), array.write() as y:
+        da.store(da.ones((4, 4), chunks=2), y, lock=False, scheduler="processes")
+    with array.write() as y:
+        da.store(da.ones((4, 4), chunks=2), y, lock=False, scheduler="threads")
+    assert (array[:] == 1).all()
+
+
+@pytest.mark.parametrize("width", [4, 300_000])
+def test_a_forked_process_that_fills_a_slice_fails(pool, width):
+    with pool.create("out", (2, width), "f4").write() as y:
+        child = multiprocessing.get_context("fork").Process(target=FILL, args=(y[0], 1))
+        child.start(), child.join()
+    assert child.exitcode != 0
+
+
+@pytest.mark.parametrize("protocol", range(2, pickle.HIGHEST_PROTOCOL + 1))
+def test_only_the_bytes_of_an_open_write_view_arrive_read_only(pool, protocol):
+    def is_writable_once_sent(values):
+        sent = pickle.loads(pickle.dumps(values, protocol))
+        assert type(sent) is type(values)
+        np.testing.assert_equal(sent, values)
+        return sent.flags.writeable
+
+    array = pool.create("out", (0, 4), "f4")
+    with array.append(3) as y:
+        y[:] = np.arange(4)
+        windows = np.lib.stride_tricks.as_strided(y, (2, 2), (4, 4))
+        parts = y, y.T, y[:, ::2], windows, np.frombuffer(y[1].data), np.ma.array(y)
+        assert not any(map(is_writable_once_sent, parts))
+        assert all(map(is_writable_once_sent, (y.copy(), y + 1, copy.deepcopy(y), np.ones(3))))
+        row, sent = y[0], pickle.dumps(y, protocol)
+    assert is_writable_once_sent(row)
+    code = (
+        "import pickle, sys; print(pickle.load(sys.stdin.buffer).sum(), 'saltpan' in sys.modules)"
+    )
+    assert subprocess.check_output([sys.executable, "-c", code], input=sent) == b"18.0 False\n"
