@@ -64,3 +64,11 @@ glibc's words in the first failure did not recur, and it left no stack, so it is
 
 `test_the_buffers_that_traffic_has_left_in_the_node_make_nothing_spill` failed in 3 runs of 90 on a busy machine, and in 2 of 90 at `ee219fba`. Its program allocates 145 MiB on a node of 256 MiB, just after heavy traffic.
 The margin is small: with two more imports in the program it failed in 20 runs of 30. What takes the room in the rare case has not been found. A spill costs time, and changes no value. The test is unchanged.
+
+**Explained since, and fixed: room was kept for windows that did not exist.** The node logged its figures at each claim, in 390 runs. The array fitted by only 1 to 3 MiB in 388 of them, where 35 were expected.
+A heap leaves room for the windows of open views, and the node took those from what each program says that it wants in order to stream. That includes copy calls, and a program lowers it only
+200 to 400 ms after they end. So the test's eight writes, which had all returned, kept 32 MiB from the heap. The rest was chance: the cgroup's count runs up to 3 MiB ahead by the kernel's
+charges in advance for each core, and one transfer buffer that is still in use takes 2 MiB. None of the 390 runs failed, so which of those tipped the earlier ones is not known.
+
+A program now says which part of its want is for views, and only that is kept. An array of 148 MiB spilled in 9 runs of 12 before; one of 155 MiB now fits in 40 of 40, and is a second case of the test.
+Lowering the want at once would also have done, at the cost of two messages for every copy call.

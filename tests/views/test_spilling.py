@@ -55,9 +55,13 @@ def test_a_program_that_fits_spills_nothing(start_pool, unprivileged, program):
     assert stand_ins.total("oom_kills") == 0
 
 
-def test_the_buffers_that_traffic_has_left_in_the_node_make_nothing_spill(start_pool, unprivileged):
+@pytest.mark.parametrize("mib", [145, 155])
+def test_the_buffers_that_traffic_has_left_in_the_node_make_nothing_spill(
+    start_pool, unprivileged, mib
+):
+    """The larger does not fit if room is kept for the windows of copy calls that have ended."""
     stand_ins = start_pool(1)
-    code = "print('ready')\ninput()\nassert np.ones(145 << 20, 'u1').all()"
+    code = f"print('ready')\ninput()\nassert np.ones({mib} << 20, 'u1').all()"
     program = stand_ins.start(0, code + NOTHING_SPILLED, uid=unprivileged)
     assert program.hear() == "ready"
     array, part = stand_ins.connect().create("a", (8, 24 * MIB), "u1"), noise(0, 24 * MIB)

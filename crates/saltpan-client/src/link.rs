@@ -379,8 +379,8 @@ impl Link {
         self.memory.report_views(&|want| self.ask_for_room(want), want, outside_workspace);
     }
 
-    fn ask_for_room(&self, Want { least, flowing, most, own }: Want) {
-        self.tell(&ToNode::Want { least, flowing, most, own });
+    fn ask_for_room(&self, Want { least, flowing, most, own, windows }: Want) {
+        self.tell(&ToNode::Want { least, flowing, most, own, windows });
     }
 
     fn set_caller_reads(&self, caller_reads: bool) {

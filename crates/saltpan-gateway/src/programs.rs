@@ -67,6 +67,8 @@ pub(crate) struct Allowance {
 struct Registered {
     program: Program,
     want: Want,
+    /// Its views' part of `want.flowing`.
+    window_slots: u32,
     /// How many slots it is about to hold outside the cache, and its place in the queue for those.
     growth: (u32, Ticket),
     is_writing: bool,
@@ -124,6 +126,7 @@ impl Programs {
             Registered {
                 program,
                 want: Want::default(),
+                window_slots: 0,
                 growth: Default::default(),
                 is_writing: false,
                 copies_bytes: 0,
@@ -181,14 +184,12 @@ impl Programs {
         all.into_iter().take(LISTED_PROGRAMS).map(|(_, status)| status).collect()
     }
 
-    /// What all programs want in order to stream their views at full speed.
-    pub fn flowing_bytes(&self) -> u64 {
+    /// What all programs want in order to stream their views at full speed. Copy calls do not count:
+    /// they make do with any room, and what they wanted is still reported for a while after they end.
+    pub fn window_bytes(&self) -> u64 {
         let register = self.register.lock();
-        let wants = register.programs_by_number.values().map(|registered| registered.want);
-        wants
-            .filter(|want| want.flowing > 1)
-            .map(|want| u64::from(want.flowing) * BLOCK_BYTES)
-            .sum()
+        let windows = register.programs_by_number.values().map(|it| it.window_slots);
+        windows.filter(|&slots| slots > 1).map(|slots| u64::from(slots) * BLOCK_BYTES).sum()
     }
 
     /// Sets what to call when growth waits, or a program's first view needs its job's limits looked at.
@@ -387,6 +388,14 @@ impl Attachment {
         let registered = register.programs_by_number.get(&self.number);
         if let Some(registered) = registered.filter(|_| listed.len() <= MAX_CGROUPS_BYTES) {
             registered.program.cgroups.get_or_init(|| listed);
+        }
+    }
+
+    /// Revises how many slots its views want in order to stream.
+    pub fn set_windows(&self, slots: u32) {
+        let mut register = self.programs.register.lock();
+        if let Some(registered) = register.programs_by_number.get_mut(&self.number) {
+            registered.window_slots = slots;
         }
     }
 

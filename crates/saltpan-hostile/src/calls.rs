@@ -112,6 +112,7 @@ pub fn want(least: u64, flowing: u64, most: u64) -> ToNode {
         flowing: flowing as u32,
         most: most as u32,
         own: most as u32,
+        windows: flowing as u32,
     }
 }
 

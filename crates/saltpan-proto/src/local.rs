@@ -152,7 +152,8 @@ pub enum ToNode {
     /// whole or not at all, because a long window only takes from the cache what the next sweep
     /// would have hit. Answered, and revised at any time, by [`ToProgram::Allowance`].
     /// It is about to hold up to `own` slots outside the cache, and waits until they are free.
-    Want { least: u32, flowing: u32, most: u32, own: u32 },
+    /// `windows` is its views' part of `flowing`. The rest is for copy calls.
+    Want { least: u32, flowing: u32, most: u32, own: u32, windows: u32 },
     /// Forgets a transaction and its pins, aborting it if it is open. So does disconnecting.
     Forget { txn: Handle },
     /// How much of its allowance the program now holds as copies in its own memory, which the node

@@ -99,7 +99,7 @@ impl Claims {
         program.stated_heap.set(claim.resident_bytes);
         self.measured = None;
         let programs = all.list();
-        let window_bytes = all.flowing_bytes().max(claim.view_bytes);
+        let window_bytes = all.window_bytes().max(claim.view_bytes);
         // A claim costs nothing to make, so other users' claims may take only half of the room.
         let room_in = |cap: u64, held: u64, sharing: &[&Program]| {
             let unwritten = |is_own: bool| -> u64 {

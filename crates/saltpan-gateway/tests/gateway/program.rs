@@ -127,7 +127,7 @@ impl Program {
 
     pub fn want(&mut self, least: u32, flowing: u32, most: u32) -> u32 {
         self.metric("prefetched_blocks");
-        self.tell(&ToNode::Want { least, flowing, most, own: 0 });
+        self.tell(&ToNode::Want { least, flowing, most, own: 0, windows: flowing });
         while !self.hear() {}
         self.allowance
     }
