@@ -3,6 +3,7 @@
 import contextlib
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -103,6 +104,17 @@ def test_a_sweep_commits_in_either_direction(start_pool, order):
     with array.write().copying() as transaction:
         for number in range(len(array))[::order]:
             transaction.write_from(row, start=number * MIB)
+
+    def check(reader):  # Two on each node, since one would take minutes.
+        rows = np.empty(4 * MIB, "u1")
+        with stand_ins.connect(reader % 3).open("a").read().copying() as transaction:
+            for start in np.array_split(range(0, array.size, rows.size), 6)[reader]:
+                rows.fill(0)
+                transaction.read_into(rows, start=start)
+                assert rows.min() == rows.max() == 1, start
+
+    with ThreadPoolExecutor(6) as readers:
+        list(readers.map(check, range(6)))
 
 
 def test_rows_that_are_put_in_order_keep_their_values(start_pool):

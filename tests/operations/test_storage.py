@@ -475,9 +475,12 @@ def test_a_transaction_frees_what_it_overwrites_when_one_holder_is_full(start_po
     add_settings(stand_ins, {7: f'flash = "{flash}"'})
     data = fill(stand_ins, "old", 48)
     with stand_ins.connect().create("a", data.shape, "u1").write().copying() as transaction:
-        for _ in range(15):
-            transaction.write_from(data)
+        for turn in range(1, 16):
+            transaction.write_from(data ^ turn)
             print(percent_full(stand_ins))
+    reader = stand_ins.connect(1)
+    assert np.array_equal(reader.open("a")[:], data ^ 15)
+    assert np.array_equal(reader.open("old")[:], data)
 
 
 @pytest.mark.parametrize("away_s", [0, 15], ids=["control", "away"])

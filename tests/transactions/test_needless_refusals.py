@@ -166,3 +166,7 @@ def test_eight_snapshots_of_a_small_array_fit(start_pool, second_user: int, colu
     for number in range(8):
         array[:, columns] = np.random.default_rng(number).random((256, 256))
         pool.create_snapshot(f"s{number}", "a")
+    for number in range(8):
+        expected = np.zeros(array.shape, "f4")
+        expected[:, columns] = np.random.default_rng(number).random((256, 256))
+        assert np.array_equal(pool.open_snapshot(f"s{number}")["a"][:], expected)
