@@ -1,6 +1,8 @@
 """Fixtures for tests against real processes. The harness itself is in standins.py."""
 
 import contextlib
+import ctypes
+import importlib._bootstrap
 import os
 import shutil
 import signal
@@ -9,6 +11,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from types import ModuleType
 
 import pytest
 
@@ -19,6 +22,24 @@ from standins import NOBODY, StandIns, running
 # inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
+
+def _import_as_root(name: str, import_: Callable[..., ModuleType]) -> ModuleType:
+    """Lets a test that has taken another user's id import from where only root can look.
+
+    Otherwise it would pass or fail by what earlier tests of its worker had imported. Only this
+    thread's access to files changes: a node still sees the other user.
+    """
+    if os.getuid() != 0 or os.geteuid() == 0:
+        return _find_and_load(name, import_)
+    before = _setfsuid(0)
+    try:
+        return _find_and_load(name, import_)
+    finally:
+        _setfsuid(before and os.geteuid())  # Still root within an outer import.
+
+
+_setfsuid, _find_and_load = ctypes.CDLL(None).setfsuid, importlib._bootstrap._find_and_load
+importlib._bootstrap._find_and_load = _import_as_root
 
 _STARTED = time.time()
 _PROGRAMS_USERS = {os.geteuid(), NOBODY, 60001, 60002}

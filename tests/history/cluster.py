@@ -21,6 +21,7 @@ from .network import Network
 
 # As in spoiler.c.
 _KNOBS = ["clock_offset_s", "write_errno", "sync_errno", "read_errno", "garbles_reads", "delay_ms"]
+_PORTS_EACH = 50  # Enough for 90 processes: every worker of pytest, and the checkers that they run.
 VOTERS = 5
 DUPLICATE_NODE = 17  # The exit status of a node that finds another process with its id.
 
@@ -36,16 +37,16 @@ def _own_ports() -> tuple[Iterator[int], socket.socket]:
     They lie above those that the kernel and `saltpan up` hand out.
     """
     reservation = socket.socket(socket.AF_UNIX)
-    for first in range(61_000, 65_500, 100):
+    for first in range(61_000, 65_500, _PORTS_EACH):
         with contextlib.suppress(OSError):
             reservation.bind(f"\0saltpan-test-ports-{first}")
-            return itertools.cycle(range(first, first + 100)), reservation
+            return itertools.cycle(range(first, first + _PORTS_EACH)), reservation
     raise TroubleError("too many processes have clusters")
 
 
 def _free_addresses(count: int) -> list[str]:
     addresses = []
-    for port in itertools.islice(_own_ports()[0], 100):
+    for port in itertools.islice(_own_ports()[0], _PORTS_EACH):
         with socket.socket() as probe:
             if probe.connect_ex(("127.0.0.1", port)):
                 addresses.append(f"127.0.0.1:{port}")
