@@ -1,4 +1,4 @@
-# CHK10: a restored twin takes over an array's snapshots (open)
+# CHK10: a restored twin takes over an array's snapshots
 
 **Found by** a developer (a model), with [the record's model of restores](two-alarms-of-the-record.md).
 
@@ -12,3 +12,5 @@ So `trial` has two copies that were published in one commit, and `restored_forms
 **Why it is open.** The copy that takes the freed array's name should win the tie. That is decided as a logged command is applied, so changing it needs the next `Rules`: voters would otherwise differ on an old log. No fix was tried.
 
 **Test.** `security/test_restore_beside_a_twin.py`, which is expected to fail.
+
+**Ended** by [rights that follow ids](rights-follow-ids.md). What is said above of its being open is history.

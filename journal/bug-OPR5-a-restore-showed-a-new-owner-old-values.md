@@ -1,4 +1,4 @@
-# OPR5: a restore showed a new owner old values (open for restores in place)
+# OPR5: a restore showed a new owner old values
 
 **Found by** an independent tester (a model).
 
@@ -14,3 +14,5 @@
 
 **What is left.** Under its old name the array stays its present owner's, or a rollback would take a dataset from them. A backup of a snapshot records that owner for the same reason, and a manifest has only one.
 `a_restore_in_place_shows_a_new_owner_nothing_more` is expected to fail.
+
+**Ended** by [rights that follow ids](rights-follow-ids.md). What is said above of its being open is history.

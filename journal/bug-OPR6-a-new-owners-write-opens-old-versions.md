@@ -1,4 +1,4 @@
-# OPR6: a new owner's first write opens old versions (open)
+# OPR6: a new owner's first write opens old versions
 
 **Found by** an independent tester (a model). The fix of DAT5 caused it.
 
@@ -12,3 +12,5 @@ The leader could refuse only the write or the `chown`, which are both ordinary w
 The tester also saw, once, a new owner read purged versions in the former owner's snapshot. `check_may_read_past` asks only who owns the array now. That has no test.
 
 **Test.** `security/test_new_owners.py::a_new_owners_write_opens_no_old_version` is expected to fail.
+
+**Ended** by [rights that follow ids](rights-follow-ids.md). What is said above of its being open is history.

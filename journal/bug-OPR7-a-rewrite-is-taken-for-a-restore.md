@@ -1,4 +1,4 @@
-# OPR7: a rewrite is taken for a restore (open)
+# OPR7: a rewrite is taken for a restore
 
 **Found by** an independent tester (a model).
 
@@ -14,3 +14,5 @@
 | The rewrite publishes each variable apart | It would no longer be one commit. |
 
 **Test.** `security/test_restore_beside_a_twin.py::closing_a_variable_that_was_rewritten_with_its_twin_closes_its_snapshots` is expected to fail.
+
+**Ended** by [rights that follow ids](rights-follow-ids.md). What is said above of its being open is history.

@@ -1,4 +1,4 @@
-# TOL16: a variable was restored under the labels of an older copy of its pool (open for earlier backups)
+# TOL16: a variable was restored under the labels of an older copy of its pool
 
 **Found by** an independent tester (a model).
 
@@ -18,3 +18,5 @@ The manifest's key `labels` is optional. Earlier releases ignore it, and a backu
 An earlier backup has nothing of its labels, and the pool keeps nothing that tells its history from a copy's at an old version. Refusing all those would stop restores that are right.
 The variable itself can tell: if the pool has not written it since the backup's version, and it differs from the backup, the restore is refused. That costs one read of it.
 Once the copy has rewritten or deleted the variable, nothing is left to compare. The case `rewritten` is expected to fail.
+
+**Ended** by [rights that follow ids](rights-follow-ids.md). What is said above of its being open is history.

@@ -61,10 +61,10 @@ class History:
         self.last: dict[int, Node] = {}
         """By id, every node as it is now, or was when it was deleted."""
         self.positions: dict[int, int] = {}
-        self.newest: dict[int, int] = {}
-        """By the id of an array that has been replaced, that of its successor."""
-        self.overwritten: dict[tuple[str, int], Node] = {}
-        """By a save's name and an id, the array as it was when it was first written after that."""
+        self.overwritten: dict[tuple[str, int], list[Node]] = {}
+        """By a save's name and an id, the array as it was at each write after that."""
+        self.options = Random(repr(random.getstate()))
+        """Draws the owners and modes that restores ask for."""
 
     def begin(self):
         """With a dataset, and a snapshot of it, so that few steps have nothing to work on."""
@@ -179,7 +179,7 @@ class History:
             f"write {name} {value}", uid, lambda: self.tree.write(uid, name, value), call
         ):
             for _, save, *_ in self.saves:
-                self.overwritten.setdefault((save, node.id), replace(node))
+                self.overwritten.setdefault((save, node.id), []).append(replace(node))
 
     def chmod(self):
         node = self.tree[name := self.some_name()]
@@ -236,13 +236,13 @@ class History:
         for node in contents.values():
             self.positions[name, node.id] = self.positions[node.id]
 
-    def can_read(self, uid, tree) -> bool:
-        arrays = [it.id for it in tree.values() if not it.is_group]
-        return all(uid in self.last[id].readers & self.now(id).readers for id in arrays)
-
-    def now(self, id: int) -> Node:
-        """An array's newest form."""
-        return self.now(self.newest[id]) if id in self.newest else self.last[id]
+    def can_read(self, uid, tree, holder=None) -> bool:
+        """A deleted array is only for its last owner, and for the `holder` of a save of it."""
+        arrays = [self.last[it.id] for it in tree.values() if not it.is_group]
+        return all(
+            uid in it.readers and (uid in (ROOT, it.owner, holder) or self.is_live(it.id))
+            for it in arrays
+        )
 
     def held(self) -> set[int]:
         return {it.id for each in self.saves if each[0] == "snapshot" for it in each[3].values()}
@@ -258,7 +258,9 @@ class History:
         to = choice([None] * 3 + [self.new_name()])
         users = [uid for uid in USERS if kind == "snapshot" or uid in (ROOT, maker)]
         users = [
-            uid for uid in users if self.can_read(uid, saved) and self.can_read(uid, self.tree)
+            uid
+            for uid in users
+            if self.can_read(uid, saved, maker) and self.can_read(uid, self.tree)
         ]
         owners = [node.owner for node in saved.under(prefix).values() if node.owner in users]
         uid = choice([ROOT, *users, *owners[:3]])
@@ -266,8 +268,21 @@ class History:
         author = maker if kind == "backup" and uid == ROOT != maker else None
         nodes, attributes = (outer | saved).items(), choice([None] * 6 + ["saved", "present"])
         guards = {it.id: self.guards(kind, name, at, it) for at, it in nodes}
-        asked = Request(uid, prefix, to, overwrite, attributes, author, saved_at, guards)
-        deleted = {id for id in self.held() if not (to or self.is_live(self.now(id).id))}
+        deleted = {it.id for it in saved.values() if not (it.is_group or self.is_live(it.id))}
+        owner = self.options.choice([None, None, "saved", *USERS[1:2]]) if uid == ROOT else None
+        rights = {"owner": owner, "keep_modes": self.options.random() < 0.5}
+        asked = Request(
+            uid,
+            prefix,
+            to,
+            overwrite,
+            attributes,
+            author,
+            *rights.values(),
+            saved_at,
+            guards,
+            deleted,
+        )
         is_swapping = uid == ROOT and self.random.random() < 0.4
         before, arrays = self.tree, {}
 
@@ -276,7 +291,7 @@ class History:
             arrays.update(sources)
 
         def call(pool):
-            options = {"to": to, "attributes": asked.attributes}
+            options = {"to": to, "attributes": asked.attributes, **rights}
             if kind == "snapshot":
                 names = housekeeping.restore_snapshot(pool, name, prefix, **options)
             else:
@@ -300,11 +315,6 @@ class History:
                     self.counts["swapped", "success"] + 1,
                 )
         self.compare()
-        for at, old in arrays.items():
-            ids = {saved[old].id} & deleted | ({before[at].id} if at in before else set())
-            for each in map(self.now, ids):
-                if each.owner == self.tree[at].owner and each.id != self.tree[at].id:
-                    self.newest[each.id] = self.tree[at].id
         # The root is not restored as a group, so its arrays keep the places that they have now.
         variables = [at for at in arrays if parent(arrays[at]) or (to and to not in before)]
         then = {at: (parent(at), self.positions[name, saved[arrays[at]].id]) for at in variables}
@@ -312,17 +322,16 @@ class History:
         assert sorted(variables, key=then.get) == sorted(variables, key=now.get)
 
     def guards(self, kind: str, save: str, name: str, node: Node) -> list[Node]:
-        """Closing an array closes its snapshots, those of what it replaced, and its backups."""
+        """Closing an array closes its snapshots and its backups."""
         last, is_live = self.last[node.id], self.is_live(node.id)
         if node.is_group:
             return [last if is_live else node]
         if kind == "snapshot":
-            return [self.now(node.id), last, self.overwritten.get((save, node.id), last)]
-        if node.id in self.held():
-            return [self.now(node.id), last, node]
+            return [last, *self.overwritten.get((save, node.id), ())]
+        if is_live or node.id in self.held():
+            return [last, node]
         namesake = self.tree.get(name, node)
-        is_same = namesake.owner == node.owner and not namesake.is_group
-        return [last if is_live else namesake if is_same else node, node]
+        return [node, node if namesake.is_group else namesake]
 
     def check_snapshots(self):
         for _, name, _, saved, *_ in (each for each in self.saves if each[0] == "snapshot"):

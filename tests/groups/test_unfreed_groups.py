@@ -1,4 +1,4 @@
-"""A large group is freed over many entries. What takes its names meanwhile is no heir (OPR3)."""
+"""A large group is freed over many entries. What takes its names gets nothing of it (OPR3)."""
 
 import os
 
@@ -34,7 +34,7 @@ def _is_closed(stand_ins: StandIns, uid: int) -> bool:
 
 
 @pytest.mark.parametrize("case", ["moved", "made", "replaced and moved on"])
-def test_closing_an_array_closes_only_what_it_has_replaced(start_pool, second_user, case):
+def test_an_array_gives_no_right_over_the_one_whose_name_it_took(start_pool, second_user, case):
     stand_ins = start_pool(1, memory="1GiB")
     pool = stand_ins.connect()
     _fill(pool, "latest")
@@ -53,8 +53,9 @@ def test_closing_an_array_closes_only_what_it_has_replaced(start_pool, second_us
     else:
         pool.move("latest", "later")
     wait_until(lambda: stand_ins.status()["arrays"] < 10, "the old arrays to be freed")
-    pool.chmod("later/9999" if case == "replaced and moved on" else LAST, 0o600)
-    assert _is_closed(stand_ins, second_user) == (case == "replaced and moved on")
+    pool.chown("later/9999" if case == "replaced and moved on" else LAST, second_user)
+    assert _is_closed(stand_ins, second_user)
+    assert pool.open_snapshot("paper")[LAST][0] == 0
 
 
 def test_a_secret_that_is_overwritten_just_after_a_replacement_stays_closed(

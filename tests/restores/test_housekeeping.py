@@ -211,7 +211,7 @@ def test_a_restore_shares_flash_which_outlasts_the_snapshot_and_two_nodes(start_
     pool.create("d/later", 1)
     written = stand_ins.total("flash_written_bytes")
     for _ in range(20):  # More arrays than may share a series at once.
-        housekeeping.restore_snapshot(pool, "s")
+        housekeeping.restore_snapshot(pool, "s", keep_modes=True)
     assert stand_ins.total("flash_written_bytes") - written < data.size / 4
     restored = pool.open("d/v")
     assert (pool.list(), restored.mode, restored.attrs) == (["d/later", "d/v"], 0o640, {"then": 1})

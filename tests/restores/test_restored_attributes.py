@@ -27,7 +27,7 @@ from support import editing_manifest
 
 OLD, NEW, FORGED = {"run": "old"}, {"run": "new"}, {"run": "forged"}
 
-pytestmark = pytest.mark.filterwarnings("ignore:.*(mixes|stayed as they were)")
+pytestmark = pytest.mark.filterwarnings("ignore:.*(mixes|stayed as they were|is private)")
 
 
 def _write(pool, variables, attrs, **options):
@@ -177,7 +177,7 @@ def test_a_dataset_that_an_operator_gave_away_keeps_its_attributes(be, pool):
     _give(pool, OWNER)
     with be(OWNER) as hers:
         _write(hers, "", NEW, mode="a")
-    housekeeping.restore_snapshot(pool, "imported", "d/w")
+    housekeeping.restore_snapshot(pool, "imported", "d/w", owner=OWNER)
     assert _attrs(be) == NEW
 
 
@@ -187,7 +187,7 @@ def test_a_dataset_that_was_given_away_since_its_backup_keeps_its_attributes(be,
     _give(pool, OWNER)
     with be(OWNER) as hers:
         _write(hers, "", NEW, mode="a")
-    housekeeping.restore_backup(pool, tmp_path / "imported", "d/w", overwrite=True)
+    housekeeping.restore_backup(pool, tmp_path / "imported", "d/w", overwrite=True, owner=OWNER)
     assert _attrs(be) == NEW
 
 
@@ -196,11 +196,12 @@ def _save(pool, folder):
     housekeeping.back_up(pool, "", folder / "old")
 
 
-def _restore(pool, folder, source, part):
+def _restore(pool, folder, source, part, **options):
+    options["keep_modes"] = True
     if source == "snapshot":
-        housekeeping.restore_snapshot(pool, "old", part)
+        housekeeping.restore_snapshot(pool, "old", part, **options)
     else:
-        housekeeping.restore_backup(pool, folder / "old", part, overwrite=part in pool)
+        housekeeping.restore_backup(pool, folder / "old", part, overwrite=part in pool, **options)
 
 
 @pytest.mark.parametrize(
@@ -224,7 +225,7 @@ def test_a_variable_of_a_dataset_that_was_given_away_brings_no_old_attributes(
         else:
             _write(hers, "", NEW, mode="a")
             hers.delete("d/w")
-    _restore(pool, tmp_path, source, "d/w")
+    _restore(pool, tmp_path, source, "d/w", owner="saved")
     assert _attrs(be) == NEW
     pool.chown("d/w", OWNER)
     assert _attrs(be) == NEW
@@ -418,8 +419,7 @@ def test_a_dataset_that_was_passed_on_in_other_ways_keeps_its_attributes(be, poo
     with be(OWNER) as hers:
         _write(hers, "", NEW, mode="a")
         hers.delete("d/w")
-    housekeeping.restore_snapshot(pool, "old", "d/w")
-    pool.chown("d/w", OWNER)
+    housekeeping.restore_snapshot(pool, "old", "d/w", owner=OWNER)
     with be(OWNER) as hers:
         assert opened(hers).attrs == NEW
 
@@ -438,7 +438,7 @@ def test_a_guests_variable_brings_no_old_attributes_to_a_moved_dataset(be, pool,
     pool.delete("d/w")
     with be(OWNER) as hers:
         _write(hers, "", NEW, mode="a")
-    housekeeping.restore_snapshot(pool, "old", "d/w")
+    housekeeping.restore_snapshot(pool, "old", "d/w", keep_modes=True)
     with be(OWNER) as hers:
         assert opened(hers).attrs == NEW
 
@@ -477,7 +477,7 @@ def test_a_variable_that_was_closed_since_brings_a_colleague_no_old_attributes(
     with be(OWNER) as hers:
         hers.chmod("d/w", last_mode), hers.delete("d/w"), hers.delete("d/u")
     with be(by) as restorer:
-        housekeeping.restore_snapshot(restorer, "old", "d/w")
+        housekeeping.restore_snapshot(restorer, "old", "d/w", keep_modes=True)
     with be(COLLEAGUE) as his:
         assert opened(his).attrs == NEW
 
@@ -556,7 +556,7 @@ def test_the_user_can_say_which_attributes_to_keep(
     pool.delete("d/v")
     pool.open_group("d").attrs = NEW
     done = stand_ins.command(
-        "restore", "--backup", tmp_path / "old", "--attributes", choice, *overwrite
+        "restore", "--backup", tmp_path / "old", "--attributes", choice, "--keep-modes", *overwrite
     )
     assert (done.stderr, opened(pool).attrs) == ("", wanted)
     with pytest.raises(ValueError, match='"saved" or "present"'):

@@ -353,11 +353,11 @@ def test_a_backup_names_what_was_purged_from_its_snapshot(stand_ins, pool, secon
     assert "user/x" in housekeeping.back_up(pool, "", tmp_path / "next", snapshot="nightly")
 
 
-def test_a_deleted_array_that_was_open_is_restored_open(pool):
+def test_a_deleted_array_that_was_open_is_restored_open_on_request(pool):
     pool.create("a", 3, "i4", mode=0o644)[:] = 7
     pool.create_snapshot("s", "a")
     pool.delete("a")
-    housekeeping.restore_snapshot(pool, "s")
+    housekeeping.restore_snapshot(pool, "s", keep_modes=True)
     assert pool.open("a").mode == 0o644
 
 

@@ -17,9 +17,9 @@ def _forget_labels(backup):
 CASES = ["behind", "caught up", "caught up, older release", "caught up, older release, rewritten"]
 
 
-@pytest.mark.open_bug("TOL16", cases=["rewritten"])
 @pytest.mark.parametrize("case", [*CASES, "control"])
 def test_a_variable_is_not_restored_under_a_copys_labels(start_pool, public_dir, case):
+    """TOL16."""
     stand_ins = start_pool(3)
     for name in ("ocean/lat", "ocean/temp"):
         stand_ins.connect().create(name, 3, dims=["lat"])[:] = [1, 2, 3]
@@ -49,11 +49,12 @@ def test_a_variable_is_not_restored_under_a_copys_labels(start_pool, public_dir,
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
 @pytest.mark.parametrize("since", ["written", "appended to", "deleted", "restored", "unchanged"])
-def test_a_backup_with_no_checksums_of_labels_is_restored_into_its_own_pool(pool, tmp_path, since):
+def test_a_backup_with_no_checksums_of_labels_is_restored_only_outside_its_dataset(
+    pool, tmp_path, since
+):
     for name in ("ocean/lat", "ocean/temp"):
         pool.create(name, 3, dims=["lat"])[:] = [1, 2, 3]
     back_up(pool, "ocean/temp", tmp_path / "backup")
-    _forget_labels(tmp_path / "backup")
     if since == "written":
         pool.open("ocean/temp")[:] = 0
     elif since == "appended to":
@@ -63,8 +64,13 @@ def test_a_backup_with_no_checksums_of_labels_is_restored_into_its_own_pool(pool
         pool.delete("ocean/temp")
     elif since == "restored":
         restore_backup(pool, tmp_path / "backup", overwrite=True)
+    shutil.copytree(tmp_path / "backup", older := tmp_path / "older")
+    _forget_labels(older)
+    with pytest.raises(ValueError, match=r"no checksum.*`--to`"):
+        restore_backup(pool, older, overwrite=True)
+    restore_backup(pool, older, "ocean/temp", to="trial/temp")
     restore_backup(pool, tmp_path / "backup", overwrite=True)
-    assert pool.open("ocean/temp")[:].tolist() == [1, 2, 3]
+    assert pool.open("ocean/temp")[:].tolist() == pool.open("trial/temp")[:].tolist() == [1, 2, 3]
 
 
 def test_a_vast_unwritten_coordinate_does_not_hold_a_backup_up(pool, tmp_path):

@@ -8,7 +8,10 @@ from security.users import ALICE, BOB, CAROL, acting, seen, write_step
 
 @pytest.mark.usefixtures("be")
 @pytest.mark.parametrize("appends", [False, True], ids=["control", "appended to"])
-def test_a_restore_does_not_open_an_array_that_was_given_away(stand_ins, public_dir, appends):
+@pytest.mark.parametrize("owner", ["saved", CAROL])
+def test_a_restore_does_not_open_an_array_that_was_given_away(
+    stand_ins, public_dir, appends, owner
+):
     with acting(stand_ins, ALICE) as alice:
         write_step(alice, "gauges", 7)
     stand_ins.command("backup", "/", public_dir / "nightly")
@@ -17,6 +20,8 @@ def test_a_restore_does_not_open_an_array_that_was_given_away(stand_ins, public_
             write_step(alice, "gauges", 8, append_dim="time")
     stand_ins.command("chown", "-R", CAROL, "gauges")
     stand_ins.command("chmod", "-R", 700, "gauges")
-    stand_ins.command("restore", "--backup", public_dir / "nightly", "--overwrite")
+    restore = ["restore", "--backup", public_dir / "nightly", "--overwrite"]
+    assert "--owner" in stand_ins.command(*restore, check=False).stderr
+    stand_ins.command(*restore, "--owner", owner, "--keep-modes")
     with acting(stand_ins, BOB) as bob:
         assert not seen(bob, "gauges/level")

@@ -12,9 +12,11 @@ from security.users import ALICE, BOB, CAROL, OCEAN, acting
 @pytest.mark.parametrize(
     ("gifts", "owner"),
     [({"run": CAROL}, CAROL), ({"run": CAROL, "run/v": BOB}, 0), ({"run/v": CAROL}, ALICE)],
-    ids=["whole", "to two", "control"],
+    ids=["whole", "to two", "one array"],
 )
-def test_a_deleted_group_follows_its_arrays(stand_ins, pool, public_dir, source, gifts, owner):
+def test_a_deleted_group_goes_to_the_owner_who_is_named(
+    stand_ins, pool, public_dir, source, gifts, owner
+):
     with acting(stand_ins, ALICE) as alice:
         alice.create_group("run/notes")
         for name in ("run/deep/u", "run/v"):
@@ -25,7 +27,9 @@ def test_a_deleted_group_follows_its_arrays(stand_ins, pool, public_dir, source,
         stand_ins.command("chown", "-R", uid, name)
     pool.delete("run", recursive=True)
     saved = "nightly" if source == "--snapshot" else public_dir / "nightly"
-    stand_ins.command("restore", source, saved)
+    assert "--owner" in stand_ins.command("restore", source, saved, check=False).stderr
+    assert not pool.list_groups()
+    stand_ins.command("restore", source, saved, "--owner", owner)
     assert [pool.open_group(it).owner for it in ("run", "run/notes")] == [owner] * 2
     if owner != ALICE:
         with acting(stand_ins, ALICE) as alice, pytest.raises(saltpan.PermissionDenied):
@@ -35,7 +39,7 @@ def test_a_deleted_group_follows_its_arrays(stand_ins, pool, public_dir, source,
 @pytest.mark.usefixtures("be")
 @pytest.mark.parametrize("name", ["/", "run", "run/deep/u"])
 @pytest.mark.parametrize("case", ["live", "deleted", "control"])
-def test_a_backup_of_a_snapshot_has_the_groups_present_owners(
+def test_a_backup_of_a_snapshot_gives_no_group_back_to_its_former_owner(
     stand_ins, pool, public_dir, name, case
 ):
     """OPR1."""
@@ -51,14 +55,20 @@ def test_a_backup_of_a_snapshot_has_the_groups_present_owners(
     pool.delete_snapshot("monthly")
     if case != "deleted":
         pool.delete("run", recursive=True)
-    stand_ins.command("restore", "--backup", public_dir / "backup")
+    restore = ["restore", "--backup", public_dir / "backup"]
+    if case != "control":
+        assert "--owner" in stand_ins.command(*restore, check=False).stderr
+        restore += ["--owner", BOB]
+    stand_ins.command(*restore)
     groups = ["run", "run/deep"] + ["run/notes"] * (name != "run/deep/u")
     owners = {pool.open("run/deep/u").owner, *(pool.open_group(it).owner for it in groups)}
     assert owners == {ALICE if case == "control" else BOB}
 
 
 @pytest.mark.usefixtures("be")
-@pytest.mark.parametrize(("gift", "owner"), [(CAROL, 0), (BOB, ALICE)], ids=["given", "control"])
+@pytest.mark.parametrize(
+    ("gift", "owner"), [(CAROL, CAROL), (BOB, ALICE)], ids=["given", "control"]
+)
 def test_a_group_of_a_colleagues_arrays_is_not_restored_to_its_former_owner(
     stand_ins, pool, gift, owner
 ):
@@ -70,5 +80,8 @@ def test_a_group_of_a_colleagues_arrays_is_not_restored_to_its_former_owner(
     pool.create_snapshot("nightly")
     stand_ins.command("chown", "-R", gift, "run/v" if gift == BOB else "run")
     pool.delete("run", recursive=True)
-    stand_ins.command("restore", "--snapshot", "nightly")
+    done = stand_ins.command("restore", "--snapshot", "nightly", check=False)
+    if gift != BOB:
+        assert "--owner" in done.stderr
+        stand_ins.command("restore", "--snapshot", "nightly", "--owner", gift)
     assert (pool.open_group("run").owner, pool.open("run/v").owner) == (owner, gift)

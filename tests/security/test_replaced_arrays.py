@@ -1,7 +1,8 @@
-"""An array that replaces another is the same array to its users, and no copy is more open."""
+"""A replaced array is closed to all but its owner and its holders, and no copy is more open."""
 
 import os
 import shutil
+from functools import partial
 
 import numpy as np
 import pytest
@@ -62,60 +63,92 @@ def gauges(stand_ins, pool):
 
 @pytest.mark.parametrize("way", REPLACEMENTS)
 def test_closing_an_array_closes_the_snapshots_of_what_it_replaced(gauges, pool, way):
-    """USR1."""
+    """USR1. Bob's own snapshot of a replaced array is his until a purge, as a copy would be."""
     with acting(gauges, ALICE) as alice:
         REPLACEMENTS[way](alice)
-    for mode, values in [(0o600, set()), (0o644, {7})]:
+    for mode in (0o600, 0o644):
         with acting(gauges, ALICE) as alice:
             alice.chmod(LEVEL, mode)
             assert seen(alice, LEVEL, "monday") == {7}
             restore_snapshot(alice, "monday", "gauges", to=f"copy-{mode}")
+        values = {7} if (way, mode) == ("control", 0o644) else set()
+        with acting(gauges, CAROL) as carol:
+            assert seen(carol, LEVEL, "monday") == seen(carol, LEVEL, "bobs") == values
+            assert seen(carol, f"copy-{mode}/level") == values
         with acting(gauges, BOB) as bob:
-            assert seen(bob, LEVEL, "monday") == seen(bob, LEVEL, "bobs") == values
-            assert seen(bob, f"copy-{mode}/level") == values
+            assert seen(bob, LEVEL, "bobs") == (values if way == "control" else {7})
 
 
+@pytest.mark.parametrize("name", ["moved/level", LEVEL])
 @pytest.mark.parametrize("way", REPLACEMENTS)
-def test_a_purge_reaches_what_an_array_replaced_under_another_name(gauges, way):
-    """USR3."""
+def test_a_purge_reaches_what_an_array_replaced_under_another_name(gauges, way, name):
+    """USR3. Only the snapshot's name finds an array whose group has been replaced too."""
     with acting(gauges, ALICE) as alice:
+        group = alice.open_group("gauges")._id
         REPLACEMENTS[way](alice)
         alice.move("gauges", "moved")
-        alice.purge("moved/level")
+        alice.purge(name if alice.open_group("moved")._id == group else LEVEL)
         assert seen(alice, LEVEL, "monday") == {7}
     with acting(gauges, BOB) as bob:
         assert not seen(bob, LEVEL, "monday")
         assert LEVEL not in bob.open_snapshot("bobs")
 
 
-def test_an_array_stays_closed_and_can_be_purged_once_its_successor_is_gone(gauges, pool):
+def test_an_array_stays_closed_and_can_be_purged_once_what_replaced_it_is_gone(gauges, pool):
     with acting(gauges, ALICE) as alice:
         write_step(alice, "gauges", append_dim="time")
         alice.move("gauges", "moved")
-        (successor := alice.open("moved/level")).chmod(0o600)
+        (longer := alice.open("moved/level")).chmod(0o600)
         alice.delete("moved/level")
-    wait_until(
-        lambda: pool._connection().accesses([successor._id], 0, True) == [[]], "a collection"
-    )
-    with acting(gauges, BOB) as bob:
-        assert not seen(bob, LEVEL, "bobs")
+    wait_until(lambda: pool._connection().accesses([longer._id], 0, True) == [[]], "a collection")
+    with acting(gauges, CAROL) as carol:
+        assert not seen(carol, LEVEL, "bobs")
     with acting(gauges, ALICE) as alice:
         alice.purge("moved/level")
     assert LEVEL not in pool.open_snapshot("bobs")
 
 
-def test_a_new_owner_gets_all_that_an_array_was(gauges, pool):
+def test_a_replaced_array_stays_its_last_owners(gauges, pool):
     with acting(gauges, ALICE) as alice:
         write_step(alice, "gauges", append_dim="time")
     pool.chown(LEVEL, owner=CAROL)
-    pool.chmod(LEVEL, 0o600)
-    restore_snapshot(pool, "monday", "gauges", to="copy")
-    restore_snapshot(pool, "monday")
-    with acting(gauges, ALICE) as alice:
-        assert not seen(alice, LEVEL, "monday") | seen(alice, LEVEL) | seen(alice, "copy/level")
     with acting(gauges, CAROL) as carol:
+        assert not seen(carol, LEVEL, "monday")
         carol.purge(LEVEL)
+    assert LEVEL in pool.open_snapshot("bobs")
+    with acting(gauges, ALICE) as alice:
+        assert seen(alice, LEVEL, "monday") == {7}
+        alice.purge(LEVEL)
     assert LEVEL not in pool.open_snapshot("bobs")
+
+
+@pytest.mark.parametrize("source", ["snapshot", "backup"])
+def test_the_copy_of_a_deleted_array_is_private_unless_asked(gauges, pool, tmp_path, source):
+    back_up(pool, "", tmp_path / "saved")
+    restore = {
+        "snapshot": partial(restore_snapshot, pool, "monday"),
+        "backup": partial(restore_backup, pool, tmp_path / "saved"),
+    }[source]
+    with acting(gauges, ALICE) as alice:
+        write_step(alice, "gauges", append_dim="time")
+        alice.chmod(LEVEL, 0o600)
+        alice.delete("gauges", recursive=True)
+    with pytest.warns(UserWarning, match="'gauges/level' is private"):
+        restore()
+    assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, 0o600)
+    pool.delete("gauges", recursive=True)
+    restore(keep_modes=True)
+    assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, 0o644)
+
+
+@pytest.mark.parametrize("way", ["append", "write anew", "restore"])
+@pytest.mark.parametrize("mode", [0o644, 0o640, 0o600])
+def test_a_restore_over_a_replaced_array_leaves_it_as_open_as_it_is(gauges, pool, way, mode):
+    with acting(gauges, ALICE) as alice:
+        REPLACEMENTS[way](alice)
+        alice.chmod(LEVEL, mode)
+        restore_snapshot(alice, "monday")
+    assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, mode)
 
 
 def test_a_colleague_gains_nothing_over_an_array_by_replacing_it(gauges, pool):
@@ -124,8 +157,9 @@ def test_a_colleague_gains_nothing_over_an_array_by_replacing_it(gauges, pool):
         rename_over(bob)
         bob.chmod(LEVEL, 0o600)
         bob.purge(LEVEL)
-    with acting(gauges, CAROL) as carol:
-        assert seen(carol, LEVEL, "monday") == {7}
+    with acting(gauges, ALICE) as alice:
+        assert seen(alice, LEVEL, "monday") == {7}
+    assert LEVEL in pool.open_snapshot("bobs")
 
 
 @pytest.mark.filterwarnings("ignore:.*now has mode 600")
@@ -206,8 +240,7 @@ def test_a_colleagues_append_leaves_a_variable_its_owners(
         if by == "xarray":
             write_dataset(step, "gauges", append_dim="time", pool=bob)
         else:
-            how = {"by": "order", "append": True, "start": pool.open(LEVEL).shape[1], "jobs": 1}
-            import_files(bob, [public_dir / "step.nc"], "gauges", along="time", **how)
+            import_files(bob, [public_dir / "step.nc"], "gauges", along="time", append=True, jobs=1)
     assert access_of(pool.open(LEVEL)) == (ALICE, group, mode)
     assert seen(pool, LEVEL) == {7, 8}
 
@@ -232,7 +265,7 @@ def test_an_operator_restores_a_users_arrays_under_any_umask(gauges, pool, tmp_p
     for restore, source in [(restore_backup, tmp_path / "saved"), (restore_snapshot, "monday")]:
         pool.delete("gauges", recursive=True)
         with acting(gauges, 0, umask) as operator:
-            restore(operator, source)
+            restore(operator, source, keep_modes=True)
         assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, 0o644)
         assert access_of(pool.open_group("gauges")) == (ALICE, ALICE, 0o755)
 
@@ -259,12 +292,15 @@ def test_a_user_cannot_pass_an_operators_backup_off_as_their_own(gauges, pool, t
     assert seen(pool, LEVEL) == {7}
 
 
-@pytest.mark.parametrize("mode", [0o600, 0o644], ids=["closed", "control"])
-def test_a_backup_of_a_snapshot_is_as_closed_as_that_is(gauges, pool, tmp_path, mode):
+@pytest.mark.parametrize("way", ["control", "append"], ids=["same", "replaced"])
+@pytest.mark.parametrize("mode", [0o600, 0o644], ids=["closed", "open"])
+def test_a_backup_of_a_snapshot_is_as_closed_as_that_is(gauges, pool, tmp_path, mode, way):
+    with acting(gauges, ALICE) as alice:
+        REPLACEMENTS[way](alice)
     pool.chmod(LEVEL, mode)
     back_up(pool, "", tmp_path / "saved", snapshot="monday")
     pool.delete("gauges", recursive=True)
-    restore_backup(pool, tmp_path / "saved")
+    restore_backup(pool, tmp_path / "saved", keep_modes=True)
     assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, mode)
 
 
@@ -343,7 +379,9 @@ def test_a_restore_gives_nothing_to_a_former_owner(stand_ins, pool, has_namesake
     if has_namesake:
         with acting(stand_ins, ALICE, umask=0o077) as alice:
             write_step(alice, "gauges", 1, mode="a")
-    restore_snapshot(pool, "nightly")
+    with pytest.raises(saltpan.PermissionDenied, match="--owner"):
+        restore_snapshot(pool, "nightly")
+    restore_snapshot(pool, "nightly", owner=CAROL)
     with acting(stand_ins, ALICE) as alice:
         assert not seen(alice, "gauges/level", "nightly")
         assert 7 not in seen(alice, "gauges/level")

@@ -8,17 +8,17 @@ from saltpan.xarray import write_dataset
 from security.test_strangers import be  # noqa: F401
 from security.users import ALICE, CAROL, acting, seen
 
-# The arrays' random ids decide each case, so one in a million runs would miss the bug.
+# Many, so that an outcome which depended on the arrays' random ids would show.
 _FOLDERS = [f"work/{number}" for number in range(20)]
 
 
-@pytest.mark.open_bug("CHK10")
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
 @pytest.mark.usefixtures("be")
 @pytest.mark.parametrize("deletes_twin", [False, True], ids=["control", "twin deleted"])
 def test_closing_an_array_that_was_restored_with_its_twin_closes_its_snapshots(
     stand_ins, pool, deletes_twin
 ):
+    """CHK10."""
     with acting(stand_ins, ALICE) as alice:
         for folder in _FOLDERS:
             alice.create(f"{folder}/level", 4)
@@ -37,13 +37,14 @@ def test_closing_an_array_that_was_restored_with_its_twin_closes_its_snapshots(
         assert [each for each in _FOLDERS if seen(carol, f"{each}/trial", "tuesday")] == []
 
 
-@pytest.mark.open_bug("OPR7")
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
 @pytest.mark.usefixtures("be")
 @pytest.mark.parametrize("restores", [True, False], ids=["restored", "control"])
 def test_closing_a_variable_that_was_rewritten_with_its_twin_closes_its_snapshots(
     stand_ins, pool, restores
 ):
+    """OPR7."""
+
     def write(names: str, mode: str) -> None:
         dataset = xr.Dataset(dict.fromkeys(names, ("t", [1.0, 1.0])))
         write_dataset(dataset, "d", pool=alice, mode=mode)

@@ -7,7 +7,7 @@ import contextlib
 import itertools
 import os
 import random
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import pytest
 
@@ -24,10 +24,11 @@ REFUSALS = (saltpan.PermissionDenied, saltpan.NotFound, saltpan.AlreadyExists)
 
 @dataclass(eq=False)
 class Identity:
-    """An array with all that it has replaced."""
+    """One array. What replaces it is another."""
 
     owner: int
     readers: frozenset[int] = USERS
+    is_deleted: bool = False
 
 
 @dataclass(eq=False)
@@ -55,8 +56,13 @@ class History:
         self.snapshots: dict[str, tuple[int, str, Held]] = {}
         """Each with its maker, and its dataset's name."""
 
-    def all_held(self):
-        return [*self.live.values(), *(held for _, _, held in self.snapshots.values())]
+    def allowed(self, held: Held) -> frozenset[int]:
+        """A deleted array is left to its owner, and to those whose snapshots have those values."""
+        if not held.identity.is_deleted:
+            return held.allowed()
+        saved = (it for it in self.snapshots.values() if it[2].identity is held.identity)
+        holders = {maker for maker, _, each in saved if each.values == held.values}
+        return held.allowed() & {held.identity.owner, *holders}
 
     def create(self, pool, uid, name):
         write_step(pool, name, value := next(self.numbers))
@@ -74,7 +80,9 @@ class History:
         after = pool.open(f"{name}/level")
         assert (after.owner, after.group, after.mode) == access
         old.retire()
-        self.live[name] = Held(old.identity, {value, *(old.values if appends else ())}, old.readers)
+        identity = replace(old.identity) if appends else old.identity
+        old.identity.is_deleted = appends
+        self.live[name] = Held(identity, {value, *(old.values if appends else ())}, old.readers)
 
     def chmod(self, pool, uid, name):
         mode, level = self.random.choice([0o600, 0o660, 0o644, 0o666]), pool.open(f"{name}/level")
@@ -89,7 +97,8 @@ class History:
 
     def delete(self, pool, uid, name):
         pool.delete(name, recursive=True)
-        self.live.pop(name).retire()
+        (old := self.live.pop(name)).retire()
+        old.identity.is_deleted = True
 
     def snapshot(self, pool, uid, name):
         live = self.live[name]
@@ -100,37 +109,35 @@ class History:
     def purge(self, pool, uid, name):
         if (identity := self.live[name].identity).owner == uid:
             pool.purge(f"{name}/level")
+            named = [it.identity for _, at, it in self.snapshots.values() if at == name]
             for _, _, held in self.snapshots.values():
-                held.readers &= frozenset() if held.identity is identity else USERS
+                if held.identity in (identity, *named) and held.identity.owner == uid:
+                    held.readers = frozenset()
 
     def restore(self, pool, uid, target):
         label = self.random.choice([*self.snapshots] or [None])
         if label is None:
             return
         _, name, saved = self.snapshots[label]
-        target = self.random.choice([name, name, target])
+        target, is_deleted = self.random.choice([name, name, target]), saved.identity.is_deleted
         if not restore_snapshot(pool, label, f"{name}/level", **_to(name, target)):
             return
-        assert uid in saved.allowed()
-        copy, old = Held(Identity(uid), saved.values, saved.allowed()), self.live.get(target)
-        is_deleted = all(it.identity is not saved.identity for it in self.live.values())
-        is_back = is_deleted and target == name  # A copy under another name is a separate array.
-        continued = [it.identity for it in (old, is_back and saved) if it]
-        replaces_own = old and old.identity.owner == uid
-        if old:
+        assert uid in self.allowed(saved)
+        readers = saved.allowed()
+        if old := self.live.get(target):
+            readers &= old.allowed()
             old.retire()
-        for held in self.all_held():
-            if held.identity in continued and held.identity.owner == uid:
-                copy.identity.readers = copy.readers if replaces_own else held.identity.readers
-                held.identity = copy.identity
-        self.live[target] = copy
+            old.identity.is_deleted = True
+        if is_deleted and not (old and old.identity.owner in (uid, saved.identity.owner)):
+            readers = frozenset()
+        self.live[target] = Held(Identity(uid), saved.values, readers)
 
     def check(self, pool, uid):
         places = [(None, it.identity.owner, name, it) for name, it in self.live.items()]
         places += [(label, *rest) for label, rest in self.snapshots.items()]
         for label, keeper, name, held in places:
             found = seen(pool, f"{name}/level", label)
-            assert not found or uid in held.allowed(), (uid, label, name)
+            assert not found or uid in self.allowed(held), (uid, label, name)
             if found or uid == keeper == held.identity.owner:
                 assert found == held.values, (uid, label, name)
 

@@ -178,7 +178,9 @@ def test_whoever_takes_a_name_first_gets_none_of_the_bytes_that_are_put_there(
     pool.chmod("own", 0o777)
     other("pool.create_group('new', mode=0o777)")
     other("[pool.create(name, 1, mode=0o666, dims=['q']) for name in ('own/a', 'new/z')]")
-    restore_snapshot(pool, "nightly")
+    with pytest.raises(saltpan.PermissionDenied, match="--owner"):
+        restore_snapshot(pool, "nightly")
+    restore_snapshot(pool, "nightly", owner="saved")
     assert other("pool.open('own/a')[0]") == "PermissionDenied"
 
     with as_private_user():

@@ -14,9 +14,13 @@ class Request:
     attributes: str | None
     author: int | None
     """The user whose backup an operator restores."""
+    owner: int | str | None
+    keep_modes: bool
     saved_at: int
     guards: dict[int, list[Node]] = field(repr=False)
     """By a saved node's id, all that guards its values now. The first is the node as it is now."""
+    deleted: set[int] = field(repr=False)
+    """The ids of the saved arrays that have been deleted or replaced."""
 
     def target(self, name: str) -> str:
         if not self.to:
@@ -45,7 +49,10 @@ def restored(live: Tree, saved: Tree, outer: Tree, asked: Request) -> tuple[Tree
     after = _merged(live, wanted, sources, asked)
     arrays = {name: old for name, old in sources.items() if not saved[old].is_group}
     refuse_if(
-        PermissionDenied=not all(_is_allowed(live, name, it, asked) for name, it in wanted.items()),
+        PermissionDenied=not all(_is_allowed(live, name, it, asked) for name, it in wanted.items())
+        or (
+            not asked.to and any(_is_disputed(it, live.get(at), asked) for at, it in wanted.items())
+        ),
         ValueError=_relabels(live, saved, after, arrays)
         or _may_relabel(live, saved, after, arrays, asked),
     )
@@ -73,7 +80,11 @@ def _is_allowed(live: Tree, name: str, node: Node, asked: Request) -> bool:
     now, home = live.get(name), live.nearest(name)
     if now and now.is_group:
         is_shared = node.mode & 0o020 and node.group == now.group
-        return bool(now.id == node.id or now.owner in (node.owner, asked.uid, ROOT) or is_shared)
+        return bool(
+            now.id == node.id
+            or now.owner in (node.owner, asked.uid, asked.owner, ROOT)
+            or is_shared
+        )
     if author := asked.author:
         at = next((each for each in above(name) if each in live), "")
         is_open = home.lets(author, 2, {author}) or not is_under(at, asked.to or "")
@@ -109,19 +120,39 @@ def _takes_saved_attrs(group: Node, asked: Request) -> bool:
     return may and {"saved": True, "present": False, None: is_due}[asked.attributes]
 
 
+def _is_disputed(node: Node, present: Node | None, asked: Request) -> bool:
+    """Whether an operator must say who is to own the copy."""
+    if (
+        asked.uid != ROOT
+        or asked.author
+        or asked.owner is not None
+        or (present and present.is_group)
+    ):
+        return False
+    now, *past = asked.guards[node.id]
+    closed = (it for it in past if not it.mode & 0o004)
+    return any(it.owner != node.owner for it in (now, present or node, *closed))
+
+
 def _most(node: Node, replaced: Node | None, asked: Request) -> Node:
-    """No copy has a reader who may not read its source now."""
+    """No copy has a reader who may not read its source now, or the array that it replaces."""
 
     def gives(guard: Node, group: int) -> int:
         return guard.mode if guard.group == group else (guard.mode & guard.mode >> 3 & 0o7) * 0o11
 
-    now = (guards := asked.guards[node.id])[0]
-    owner = node.owner if asked.author else now.owner
-    if replaced and replaced.owner in (owner, asked.uid):
+    guards, owner = asked.guards[node.id], node.owner
+    if isinstance(asked.owner, int):
+        owner = asked.owner
+    elif _is_disputed(node, replaced, asked):
+        owner = ROOT
+    if replaced and replaced.owner in (owner, owner if asked.uid == ROOT else asked.uid):
         most = replace(replaced)
     else:
-        most = replace(node, mode=node.mode & (gives(now, node.group) | 0o1700))
-        most.owner = owner
+        most = replace(node, owner=owner)
+        for each in (guards[0], replaced or node):
+            most.mode &= gives(each, node.group) | 0o1700
+        if node.id in asked.deleted and not asked.keep_modes:
+            most.mode &= 0o700
     for bits in (0o070, 0o007):
         if any(most.mode & bits & 0o044 & ~gives(it, most.group) for it in guards):
             most.mode &= ~bits

@@ -210,7 +210,7 @@ impl Engine {
         let locks: Vec<_> = request.ranges.iter().map(|range| range.intent.locks()).collect();
         let reads = request.ranges.iter().any(|range| !range.intent.writes());
         let announced = reads.then(|| returning::announce_reader(&self.0)).flatten();
-        let transaction = transaction::begin(&self.0, request, leave_queue_at).await?;
+        let transaction = transaction::begin(&self.0, request, leave_queue_at, false).await?;
         if let Some(announced) = announced {
             announced.await;
         }
@@ -224,9 +224,10 @@ impl Engine {
         Ok(transaction)
     }
 
-    /// Keeps every version from now on, in the whole pool, until the result is dropped.
-    pub fn hold_versions(&self) -> impl Send + use<> {
-        self.0.pins.low_watermark()
+    /// Keeps every version from now on, in the whole pool, until the result is dropped. Meanwhile the
+    /// user `uid` counts as a holder of those that they [pin](Self::pin).
+    pub fn hold_versions(&self, uid: u32) -> impl Send + use<> {
+        self.0.pins.hold_for_listing(uid)
     }
 
     /// Keeps a version of some arrays for as long as the transaction lives, which has no ranges. Also

@@ -92,6 +92,8 @@ pub enum Reason {
     NotKept,
     /// An array's length has changed, so an index that depends on it now means other rows.
     OtherRows,
+    /// A version is only for those who hold it already, and the user does not.
+    NotHeld,
 }
 
 /// What has happened to something that a change relied on.
@@ -150,6 +152,7 @@ impl Reason {
             Self::NotRepeatable => "not_repeatable",
             Self::Starting => "starting",
             Self::OtherRows => "other_rows",
+            Self::NotHeld => "not_held",
             Self::Forgotten => "forgotten",
         }
     }
@@ -169,6 +172,7 @@ impl Reason {
             | Self::TeamBroken
             | Self::NotKept => ErrorKind::Unavailable,
             Self::Quota | Self::OldVersions => ErrorKind::NoSpace,
+            Self::NotHeld => ErrorKind::PermissionDenied,
             Self::TooLarge | Self::NotRepeatable => ErrorKind::BadValue,
         }
     }

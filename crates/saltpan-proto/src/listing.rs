@@ -52,6 +52,8 @@ pub struct PinnedArray {
     pub last_change: Version,
     /// Likewise for its name, attributes and permissions.
     pub last_entry_change: Version,
+    /// See [`Begun::for_holders`](crate::directory::Begun::for_holders).
+    pub is_for_holders: bool,
 }
 
 /// A part of an [`ArrayListing`].

@@ -1,7 +1,6 @@
 """Copying arrays and groups, at one version, into a new folder."""
 
 import os
-from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -22,7 +21,6 @@ from saltpan.housekeeping._earlier_backup import EarlierBackup, last_change
 from saltpan.housekeeping._from_snapshot import FromSnapshot
 from saltpan.housekeeping._records import (
     Live,
-    Saved,
     SavedArray,
     SavedGroup,
     groups_above,
@@ -91,12 +89,13 @@ def back_up(
             at: SavedGroup.in_snapshot(known[at], fixed).bare()
             for at in sorted(above & known.keys())
         }
+        live, changed_hands = _live(pool, name), list[str]()
         if snapshot is not None:
-            source = FromSnapshot(pool, fixed)
-            saved = _copy_rights.as_closed_as_now(source, saved)
-            # An empty group follows the one above it, so they are taken together.
-            every = _copy_rights.as_closed_as_now(source, ancestors | groups)
+            source, present = FromSnapshot(pool, fixed), live.arrays if live else {}
+            saved, given_arrays = _copy_rights.as_closed_as_now(source, saved, present)
+            every, given_groups = _copy_rights.as_closed_as_now(source, ancestors | groups, {})
             groups, ancestors = ({at: every[at] for at in it} for it in (groups, ancestors))
+            changed_hands = given_arrays + given_groups
         scratch = {it.name for it in fixed.under(name) if it.scratch} | {
             *filter(closed.get, closed)
         }
@@ -104,7 +103,8 @@ def back_up(
             sorted(closed.keys() - scratch - fixed.keys()), "you may not read it"
         )
         lacking |= dict.fromkeys(fixed._purged_under(name), _PURGED)
-        labels = _digests_of_labels(fixed, name, {**saved, **groups})
+        outside = _labels.outside({**saved, **groups}, live) if live else []
+        labels = _label_digests.take(pool, outside, fixed.version)
         with _unfinished.folder_for(path) as hidden:
             with _crew.leading(hidden, command, jobs) as crew:
                 files, left_out, lost = _fair_backup.save_all(
@@ -117,6 +117,7 @@ def back_up(
                             *lacking,
                             *scratch,
                             *labels,
+                            *changed_hands,
                             *(
                                 it.name
                                 for it in arrays
@@ -139,6 +140,7 @@ def back_up(
                 sorted(scratch),
                 [at for at in saved if _written.is_unwritten(fixed[at])],
                 labels,
+                changed_hands,
             )
             _manifest.write(hidden, manifest)
             _crew.mark(hidden, command, fixed.version)
@@ -153,14 +155,11 @@ def back_up(
     return [*saved]
 
 
-def _digests_of_labels(
-    fixed: Snapshot, name: str, saved: Mapping[str, Saved]
-) -> dict[str, _label_digests.Digest]:
+def _live(pool: Pool, name: str) -> Live | None:
     try:
-        live = Live(fixed.pool, name.partition("/")[0])
+        return Live(pool, name.partition("/")[0])
     except InDoubt:  # A doubt about other names must not stop the backup.
-        return {}
-    return _label_digests.take(fixed.pool, _labels.outside(saved, live), fixed.version)
+        return None
 
 
 def _save(

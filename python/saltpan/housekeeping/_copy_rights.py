@@ -1,132 +1,135 @@
 """Who owns what a restore makes, and who may use it.
 
-No copy is more open than its source is now. Within that, it gets the permissions of the array that
-it replaces, or else those that were saved.
+A copy has its saved owner, and is no more open than its source is now. A deleted source is open to
+nobody, unless the copy replaces an array of the same owner, whose permissions then count.
 """
 
 import os
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from dataclasses import replace
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, replace
 from functools import cache
-from typing import Any, TypeVar
+from typing import Any, Literal, TypeVar
 
 from saltpan import _access
 from saltpan._access import STICKY
-from saltpan.housekeeping._records import (
-    Access,
-    Live,
-    Saved,
-    SavedArray,
-    SavedGroup,
-    Source,
-    ancestors_of,
-    parent_of,
-)
+from saltpan.errors import PermissionDenied
+from saltpan.housekeeping._records import Access, Live, Saved, SavedGroup, Source
 from saltpan.pool import Pool
+
+Owner = Literal["saved"] | int
 
 _Node = TypeVar("_Node", bound=Saved)
 _SEARCH, _OTHERS_READ = 0o111, 0o004
 _OWNERS_BITS = STICKY | 0o700
 
 
-def accesses(
-    pool: Pool, source: Source, wanted: Mapping[str, Saved], live: Live, *, is_beside: bool
-) -> dict[str, Access]:
-    """What each copy gets, by its new name. With `is_beside`, that is another than it had."""
-    is_operator = _access.is_operator(pool)
+@dataclass(frozen=True)
+class CopyRights:
+    """What the caller of a restore has asked for."""
 
-    @cache
-    def own(model: Any, is_group: bool) -> Access:
-        """Only an operator may give a copy to another user."""
-        found = _access.like(pool, [model])
-        group, mode = found["group"], found["mode"] or 0
-        if is_group:
-            mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
-        return Access(os.geteuid(), os.getegid() if group is None else group, mode)
+    owner: Owner | None
+    keeps_modes: bool
+    is_beside: bool
+    """Whether the copies get other names than they had."""
 
-    found, all_guards = {}, _guards(source, wanted)
-    for name, saved in wanted.items():
-        guards = all_guards[name]
-        replaced = Access.of(live.arrays[name]) if name in live.arrays else None
-        most = _most(
-            saved, replaced, guards, is_in_pool=source.is_in_pool, is_trusted=source.is_trusted
-        )
-        if is_beside and isinstance(saved, SavedArray) and most.owner != saved.owner:
-            # A backup's version may be gone from the pool, and with it what guarded that.
-            every = guards if source.is_in_pool else [*guards, Access.of(saved)]
-            if not all(it.owner == most.owner or it.mode & _OTHERS_READ for it in every):
-                most = most._replace(owner=os.geteuid())
-        found[name] = most if is_operator else own(most, isinstance(saved, SavedGroup))
-    return found
+    def settle(
+        self, pool: Pool, source: Source, wanted: Mapping[str, Saved], live: Live
+    ) -> tuple[dict[str, Access], list[str]]:
+        """What each copy gets, by its new name; and those that their source's deletion closes."""
+        is_operator = _access.is_operator(pool)
+
+        @cache
+        def own(model: Any, is_group: bool) -> Access:
+            """Only an operator may give a copy to another user."""
+            found = _access.like(pool, [model])
+            group, mode = found["group"], found["mode"] or 0
+            if is_group:
+                mode |= model.mode & (STICKY | mode >> 2 & _SEARCH)
+            return Access(os.geteuid(), os.getegid() if group is None else group, mode)
+
+        guards = dict(zip(wanted, source.accesses([*wanted.values()]), strict=True))
+        owners = self._owners(source, wanted, guards, live) if is_operator else {}
+        found, private = {}, []
+        for name, saved in wanted.items():
+            then, stored = Access.of(saved), guards[name][1:]
+            replaced = [Access.of(live.arrays[name])] if name in live.arrays else []
+            trusted = [owners[name]] if is_operator else [saved.owner, os.geteuid()]
+            # Anyone can take the name of an array that was deleted or moved.
+            if replaced and replaced[0].owner in trusted:
+                most = _closed_like(replaced[0], stored if source.is_in_pool else [*stored, then])
+            else:
+                most = _closed_like(_within(then, [*stored[:1], *replaced]), stored)
+                if not self.keeps_modes and (closed := _within(most, guards[name][:1])) != most:
+                    most = closed
+                    private.append(name)
+            is_group = isinstance(saved, SavedGroup)
+            found[name] = most._replace(owner=owners[name]) if is_operator else own(most, is_group)
+        return found, private
+
+    def _owners(
+        self,
+        source: Source,
+        wanted: Mapping[str, Saved],
+        guards: Mapping[str, list[Access]],
+        live: Live,
+    ) -> dict[str, int]:
+        """Once an array has changed hands, neither of its owners may be allowed its old values."""
+        if isinstance(self.owner, int):
+            return dict.fromkeys(wanted, self.owner)
+        owners = {name: saved.owner for name, saved in wanted.items()}
+        disputed = [
+            name
+            for name, saved in wanted.items()
+            if self.owner is None
+            and name not in live.groups
+            and (
+                saved.name in source.changed_hands
+                or _has_changed_hands(saved, guards[name])
+                or live.arrays.get(name, saved).owner != saved.owner
+            )
+        ]
+        if disputed and not self.is_beside:
+            name = min(disputed)
+            raise PermissionDenied(
+                f"{name!r} belonged to uid {owners[name]} when it was saved, and has had another "
+                f"owner since ({len(disputed)} in all); give each copy its saved owner with "
+                "`--owner saved`, or all of them to one user with `--owner USER`"
+            )
+        return owners | dict.fromkeys(disputed, os.geteuid())
 
 
-def _guards(source: Source, nodes: Mapping[str, Saved]) -> dict[str, list[Access]]:
-    """All that a user must pass to read each node now. The first names its present owner."""
-    guards = dict(zip(nodes, source.accesses([*nodes.values()]), strict=True))
-    unknown = (it for name, it in nodes.items() if not guards[name])
-    heirs = _heirs(source, {it.name: it for it in unknown if isinstance(it, SavedGroup)})
-    return guards | {
-        name: [Access.of(saved)._replace(owner=heirs[saved.name])]
-        for name, saved in nodes.items()
-        if saved.name in heirs
-    }
+def as_closed_as_now(
+    snapshot: Source, nodes: Mapping[str, _Node], live: Mapping[str, Any]
+) -> tuple[dict[str, _Node], list[str]]:
+    """Arrays or groups as a backup records them, and those that have changed hands.
 
-
-def _heirs(source: Source, deleted: Mapping[str, SavedGroup]) -> dict[str, int]:
-    """The new owners of the deleted groups that were given away, by their saved names.
-
-    The pool forgets a deleted group, but not the arrays that a snapshot has. A group's owner can
-    replace those, so one who has given up all of theirs does not get it back. It goes to the owner
-    of all that is in it, or if others may have a part in it, to the caller. So does one that held
-    only other users' arrays, if all of those have changed hands.
+    The backup may outlast all that guards them here. `live` has the present arrays, by name.
     """
-    inside: list[Saved] = [
-        it for at, it in source.arrays.items() if not deleted.keys().isdisjoint(ancestors_of(at))
-    ]
-    then, now = defaultdict[str, set[int]](set), defaultdict[str, set[int]](set)
-    for saved, guards in zip(inside, source.accesses(inside), strict=True):
-        for name in ancestors_of(saved.name):
-            then[name].add(saved.owner)
-            now[name].add(guards[0].owner if guards else saved.owner)
-    heirs: dict[str, int] = {}
-    for name, group in sorted(deleted.items()):
-        parent = parent_of(name)
-        if group.owner in then[name] - now[name]:
-            is_ones = len(now[name]) == 1 and name in source.groups and not group.mode & STICKY
-            heirs[name] = min(now[name]) if is_ones else os.geteuid()
-        elif then[name] and now[name].isdisjoint({group.owner, *then[name]}):
-            heirs[name] = os.geteuid()
-        elif not then[name] and parent in heirs and deleted[parent].owner == group.owner:
-            heirs[name] = heirs[parent]
-    return heirs
+    recorded, changed_hands = {}, []
+    for (name, saved), guards in zip(
+        nodes.items(), snapshot.accesses([*nodes.values()]), strict=True
+    ):
+        if _has_changed_hands(saved, guards):
+            changed_hands.append(name)
+        if name in live and live[name].owner == saved.owner:
+            guards[:1] = [Access.of(live[name])]
+        most = _closed_like(_within(Access.of(saved), guards[:2]), guards)
+        recorded[name] = replace(saved, mode=most.mode)
+    return recorded, changed_hands
 
 
-def as_closed_as_now(snapshot: Source, nodes: Mapping[str, _Node]) -> dict[str, _Node]:
-    """Arrays or groups as a backup records them. That may outlast all that guards them here."""
-    guards = _guards(snapshot, nodes)
-    return {
-        name: replace(saved, **_most(saved, None, guards[name])._asdict())
-        for name, saved in nodes.items()
-    }
+def _has_changed_hands(saved: Saved, guards: Sequence[Access]) -> bool:
+    """Whether it has another owner now, or has been closed while it had one."""
+    closed = (each for each in guards if not each.mode & _OTHERS_READ)
+    return any(each.owner != saved.owner for each in (*guards[:1], *closed))
 
 
-def _most(
-    saved: Saved,
-    replaced: Access | None,
-    guards: list[Access],
-    *,
-    is_in_pool: bool = True,
-    is_trusted: bool = True,
-) -> Access:
-    then = Access.of(saved)
-    now = guards[0] if guards else then
-    owner = now.owner if is_trusted else then.owner
-    # Anyone can take the name of an array that was deleted or moved, its former owner too.
-    if replaced and replaced.owner in (owner, os.geteuid()):
-        return _closed_like(replaced, guards if is_in_pool else [*guards, then])
-    mode = then.mode & (_OWNERS_BITS | now.mode_for(then.group))
-    return _closed_like(Access(owner, then.group, mode), guards)
+def _within(access: Access, guards: Iterable[Access]) -> Access:
+    """It gives others no bit that one of the guards may deny them."""
+    mode = access.mode
+    for each in guards:
+        mode &= _OWNERS_BITS | each.mode_for(access.group)
+    return access._replace(mode=mode)
 
 
 def _closed_like(access: Access, guards: Iterable[Access]) -> Access:

@@ -32,6 +32,8 @@ def restore_backup(
     # journal/housekeeping.md.
     overwrite: bool = False,
     attributes: Choice | None = None,
+    owner: int | str | None = None,
+    keep_modes: bool = False,
     jobs: int = 4,
 ) -> list[str]:
     """Load a backup, into any pool. All of it appears together, once its checksums are right.
@@ -57,16 +59,23 @@ def restore_backup(
         warnings.warn(f"an older release wrote this backup: {note}", stacklevel=2)
     author = User.listed(uid) if os.geteuid() in operators and uid not in operators else None
     source = _FromBackup(pool, folder, manifest, prefix, uid, jobs)
-    source.is_trusted = author is None
     return Restore(
-        pool, source, prefix, to, overwrite=overwrite, attributes=attributes, author=author
+        pool,
+        source,
+        prefix,
+        to,
+        overwrite=overwrite,
+        attributes=attributes,
+        owner=owner,
+        keep_modes=keep_modes,
+        author=author,
     ).run()
 
 
 class _FromBackup:
     """A `Source`, whose files must belong to the user `uid`."""
 
-    is_in_pool = is_trusted = False
+    is_in_pool = False
 
     def __init__(
         self,
@@ -90,11 +99,11 @@ class _FromBackup:
         self.omitted: Collection[str] | None = (
             None if manifest.scratch is None else {*manifest.left_out, *manifest.scratch}
         )
-        self.label_digests: Mapping[str, Digest] | None = manifest.labels
+        self.label_digests: Mapping[str, Digest] = manifest.labels
+        self.changed_hands: Collection[str] = {*manifest.changed_hands}
         self._unwritten = {*manifest.unwritten}
         self.version = manifest.version if manifest.pool == pool.id else None
-        # A backup of release 0.2 names no pool, so it may be of this one.
-        self._is_of_another_pool = manifest.pool not in (None, pool.id)
+        self._saved_pool = manifest.pool
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         if saved.name not in self._unwritten:
@@ -115,25 +124,25 @@ class _FromBackup:
             return _npy_files.has_other_rows(live, shape, file, stored.offset)
 
     def accesses(self, nodes: list[Saved]) -> list[list[Access]]:
-        if self._is_of_another_pool:
+        if self._saved_pool not in (None, self._pool.id):
             return [[] for _ in nodes]
         found = accesses_to(self._pool, nodes, version := self.version or 0, is_kept=False)
-        # The pool forgets what replaced an array once no snapshot has it, so those go by name.
-        gone = [it for it, known in zip(nodes, found, strict=True) if not known]
-        by_name = self._of_namesakes([it for it in gone if it.name in self.arrays], version)
-        return [known or by_name.get(it.name, []) for it, known in zip(nodes, found, strict=True)]
+        pairs = [*zip(nodes, found, strict=True)]
+        gone = [(it, guards) for it, guards in pairs if not guards and it.name in self.arrays]
+        namesakes = self._of_namesakes([it for it, _ in gone], version)
+        for (saved, guards), of_namesake in zip(gone, namesakes, strict=True):
+            then = Access.of(saved)
+            # A backup of release 0.2 names no pool, so its arrays may never have been in this one.
+            now = then._replace(mode=then.mode & 0o700) if self._saved_pool else then
+            guards.extend([now, then, *of_namesake])
+        return found
 
-    def _of_namesakes(self, gone: list[Saved], version: int) -> dict[str, list[Access]]:
+    def _of_namesakes(self, gone: list[Saved], version: int) -> list[list[Access]]:
+        """The pool forgets a deleted array once no snapshot has it, so its name must answer."""
         try:
             arrays = self._pool._connection().list_tree(self._prefix, False).arrays if gone else []
         except InDoubt:
-            return {it.name: [Access(it.owner, it.group, 0o600)] for it in gone}
+            return [[Access(it.owner, it.group, 0o600)] for it in gone]
         ids = {each.name: each.id for each in arrays}
-        heirs = [replace(it, id=ids.get(it.name)) for it in gone]
-        found = accesses_to(self._pool, heirs, version, is_kept=False)
-        # Anyone can take a name. So another owner's array closes the copy, and does not get it.
-        return {
-            it.name: guards if guards[0].owner == it.owner else [Access.of(it), *guards]
-            for it, guards in zip(gone, found, strict=True)
-            if guards
-        }
+        namesakes = [replace(it, id=ids.get(it.name)) for it in gone]
+        return accesses_to(self._pool, namesakes, version, is_kept=False)

@@ -37,6 +37,8 @@ def restore_snapshot(
     *,
     to: str | None = None,
     attributes: Choice | None = None,
+    owner: int | str | None = None,
+    keep_modes: bool = False,
 ) -> list[str]:
     """Put a snapshot's arrays and groups back at once, in place of those that have their names now.
 
@@ -53,6 +55,10 @@ def restore_snapshot(
         to: Restore `prefix` under this new name, and replace nothing.
         attributes: Whether groups that exist end with their "saved" or their "present" attributes.
             It is needed if an older release did not record that it saved a whole group.
+        owner: For an operator: "saved", or the user who gets all the copies. It is needed if an
+            array or its name has had another owner since, unless `to` is given.
+        keep_modes: Give the copy of a deleted array its saved mode. By default it is private,
+            unless it replaces an array of the same owner.
 
     Returns:
         The names of the restored arrays.
@@ -61,7 +67,16 @@ def restore_snapshot(
     fixed.under(prefix)
     fixed._warn_of_purged(prefix)
     source = FromSnapshot(pool, fixed)
-    restore = Restore(pool, source, prefix, to, overwrite=to is None, attributes=attributes)
+    restore = Restore(
+        pool,
+        source,
+        prefix,
+        to,
+        overwrite=to is None,
+        attributes=attributes,
+        owner=owner,
+        keep_modes=keep_modes,
+    )
     # A quota counts once what the snapshot pays for, but it is charged only by a collection.
     names = restore.run(quota_pauses_s=_CHARGE_PAUSES_S if to is None else ())
     for lost, advice in (
@@ -77,7 +92,8 @@ def restore_snapshot(
 class FromSnapshot:
     """A `Source`. It notes the scratch arrays that it found lost, by their new names."""
 
-    is_in_pool = is_trusted = True
+    is_in_pool = True
+    changed_hands: Collection[str] = ()
 
     def __init__(self, pool: Pool, fixed: Snapshot) -> None:
         self._pool, self._fixed = pool, fixed
@@ -88,7 +104,7 @@ class FromSnapshot:
         self.ancestors = {
             at: SavedGroup.in_snapshot(it, fixed) for at, it in fixed._ancestors.items()
         }
-        self.label_digests: Mapping[str, Digest] | None = None
+        self.label_digests: Mapping[str, Digest] = {}
         self.lost: list[str] = []
         self.left_out: list[str] = []
 
@@ -128,7 +144,7 @@ class FromSnapshot:
         for saved, accesses in zip(nodes, found, strict=True):
             # If the pool has let an array go meanwhile, nothing tells who may read it.
             if not accesses and isinstance(saved, SavedArray):
-                accesses.append(Access(saved.owner, saved.group, 0o600))
+                accesses.extend([Access(saved.owner, saved.group, 0o600)] * 2)
         return found
 
 

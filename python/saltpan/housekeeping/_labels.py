@@ -6,7 +6,6 @@ that is restored also needs all else that it names by the CF conventions, such a
 """
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
 from itertools import zip_longest
@@ -14,7 +13,6 @@ from typing import Any
 
 from saltpan import _cf, _native
 from saltpan._access import STICKY
-from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import Conflict, NotFound, PermissionDenied, RangeLost
 from saltpan.housekeeping import _label_digests
@@ -155,31 +153,12 @@ class Relabelling:
             _label_digests.check_only_appended_to(self._pool, labels, since)
         except Conflict as error:
             raise _unsaved(error.name or names[0], "it has been changed since") from None
-        if digests is not None:
-            for name in names:
-                if not (name in digests and digests[name].matches(self._pool, name)):
-                    raise _unsaved(name, "the backup has no checksum that matches it")
-        elif any(self._has_other_history(it, since) for it in self._restored.values()):
-            raise _unsaved(names[0], "the backup is of another copy of this pool")
-
-    def _has_other_history(self, saved: SavedArray, since: int) -> bool:
-        """Whether an array has not been written since it was saved, and yet has other values."""
-        info = self._live.arrays.get(saved.name)
-        if self._source.is_in_pool or info is None or info.id != saved.id:
-            return False
-
-        def expect_unwritten() -> None:
-            unwritten = Revision(self._pool)
-            unwritten.expect(info.id, bytes=since, length=since)
-            unwritten.commit()
-
-        with suppress(Conflict, NotFound, PermissionDenied, RangeLost):
-            expect_unwritten()
-            live = Array(self._pool, info)
-            if saved.shape != info.shape or self._source.has_other_bytes(saved, live, live.shape):
-                expect_unwritten()  # A write may have come since the first look.
-                return True
-        return False
+        if self._source.is_in_pool:
+            return
+        # An older copy of the pool has given the backup's version to other commits.
+        for name in names:
+            if not (name in digests and digests[name].matches(self._pool, name)):
+                raise _unsaved(name, "the backup has no checksum that matches it")
 
     def _check_staying(self, name: str, label: str) -> None:
         old, new = self._now.find(label, name), self._after.find(label, name)

@@ -40,8 +40,10 @@ class Manifest:
     """The scratch arrays, which no backup has. Older releases did not record them."""
     unwritten: list[str]
     """Variables that were never written, as a template's. Their files are like those of zeros."""
-    labels: dict[str, Digest] | None
+    labels: dict[str, Digest]
     """Of its variables' coordinates that it lacks. Older releases neither write nor read them."""
+    changed_hands: list[str]
+    """What had been given to another user between its snapshot and the backup."""
     notes: list[str] = field(default_factory=list)
     """What the conversion of an older format had to decide."""
     disputed: dict[str, str] = field(default_factory=dict)
@@ -62,6 +64,7 @@ def write(folder: Path, manifest: Manifest) -> None:
         "scratch": manifest.scratch,
         "unwritten": manifest.unwritten,
         "labels": manifest.labels,
+        "changed_hands": manifest.changed_hands,
     }
     (folder / _NAME).write_text(json.dumps({"checksum": _checksum(contents)} | contents, indent=1))
 
@@ -104,7 +107,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
     if contents["format"] != _FORMAT:
         contents, notes, disputed = _old_manifests.convert(contents, operators)
     arrays = [SimpleNamespace(**it | {"fill": bytes([*it["fill"]])}) for it in contents["arrays"]]
-    labels = contents.get("labels")
+    labels = contents.get("labels") or {}
     return Manifest(
         contents["pool"],
         contents.get("version"),
@@ -115,7 +118,8 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
         contents["left_out"],
         contents.get("scratch"),
         contents.get("unwritten", []),
-        None if labels is None else {name: Digest(*it) for name, it in dict(labels).items()},
+        {name: Digest(*it) for name, it in dict(labels).items()},
+        [*contents.get("changed_hands", ())],
         notes,
         disputed,
     )

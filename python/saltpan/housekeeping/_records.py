@@ -103,10 +103,10 @@ class Source(Protocol):
     """The arrays that its groups had, and that it lacks. None if they were not recorded."""
     version: int | None
     """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
-    label_digests: Mapping[str, Digest] | None
+    label_digests: Mapping[str, Digest]
     """Of the labels that it lacks. A snapshot needs none, and an older backup has none."""
-    is_trusted: bool
-    """Whether its ids may choose an owner. A user's manifest can name any id."""
+    changed_hands: Collection[str]
+    """What had already been given to another user when a backup of its snapshot was made."""
     is_in_pool: bool
     """Whether the pool has kept its bytes, and so knows how open they were when replaced."""
 
@@ -117,7 +117,10 @@ class Source(Protocol):
         """Whether they differ within a shape that both have. Only `live` may raise `RangeLost`."""
 
     def accesses(self, nodes: list[Saved]) -> list[list[Access]]:
-        """For each, all that guards its saved bytes in the pool now. The first is its own."""
+        """For each, all that guards its saved bytes in the pool now.
+
+        The first admits only the owner if it is a deleted array, and otherwise repeats the second.
+        """
 
 
 class Live:

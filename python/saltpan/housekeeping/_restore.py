@@ -1,5 +1,6 @@
 """A restore from any source: choose, check, build a hidden tree, and move it in with one commit."""
 
+import pwd
 import time
 import warnings
 from collections.abc import Sequence
@@ -9,8 +10,9 @@ from typing import get_args
 from saltpan import _access, _native, _staging
 from saltpan._access import STICKY
 from saltpan._revision import Revision
-from saltpan.errors import AlreadyExists, NoSpace, NotFound
-from saltpan.housekeeping import _copy_rights, _labels, _rights
+from saltpan.errors import AlreadyExists, NoSpace, NotFound, PermissionDenied
+from saltpan.housekeeping import _labels, _rights
+from saltpan.housekeeping._copy_rights import CopyRights, Owner
 from saltpan.housekeeping._group_records import Choice, Records, Rule
 from saltpan.housekeeping._hidden_tree import HiddenTree
 from saltpan.housekeeping._placement import Placement, too_many
@@ -42,6 +44,8 @@ class _Plan:
     placement: Placement
     records: Records
     accesses: dict[str, Access]
+    private: list[str]
+    """The copies that are closed because their sources have been deleted."""
     coordinates: list[_native.ArrayInfo]
 
 
@@ -60,6 +64,8 @@ class Restore:
         *,
         overwrite: bool,
         attributes: Choice | None,
+        owner: int | str | None,
+        keep_modes: bool,
         author: User | None = None,
     ) -> None:
         if to is not None and not to.strip("/"):
@@ -69,6 +75,11 @@ class Restore:
         self._pool, self._source, self._author = pool, source, author
         self._prefix, self._to, self._overwrite = prefix, to and to.strip("/"), overwrite
         self._caller = None if _access.is_operator(pool) else User.calling()
+        if owner is not None and self._caller:
+            raise PermissionDenied("only an operator may choose who owns what is restored")
+        # A user's backup has only that user's arrays, and its ids prove nothing.
+        chosen = _owner_named("saved" if author and owner is None else owner)
+        self._copy_rights = CopyRights(chosen, keep_modes, is_beside=bool(to))
         self._rule = Rule(attributes, overwrite, author or self._caller)
         self._wanted: dict[str, Saved] = {}
         """By its new name, all that is restored, and the saved groups above it."""
@@ -126,13 +137,13 @@ class Restore:
         pool, wanted = self._pool, self._wanted
         live = Live(pool, (self._to or self._prefix).partition("/")[0])
         self._check_names(live)
-        _rights.check_not_taken(pool, wanted | self._above, live)
+        _rights.check_not_taken(pool, wanted | self._above, live, self._copy_rights.owner)
         if self._author:
             _rights.check_author(self._author, wanted, live, self._to)
         for name in self._homes_of_changes(live) if self._caller else ():
             _access.check_may_add(pool, live.groups[name])
         records = self._rule.settle(self._whole, live, wanted)
-        accesses = _copy_rights.accesses(pool, self._source, wanted, live, is_beside=bool(self._to))
+        accesses, private = self._copy_rights.settle(pool, self._source, wanted, live)
         coordinates = _labels.Relabelling(pool, self._source, live, wanted, accesses).check()
 
         def may_swap(name: str) -> bool:
@@ -142,7 +153,7 @@ class Restore:
             return is_ours and name in self._whole and not group.unsettled
 
         placement = Placement(wanted, live, may_swap)
-        return _Plan(live, placement, records, accesses, coordinates)
+        return _Plan(live, placement, records, accesses, private, coordinates)
 
     def _check_names(self, live: Live) -> None:
         advice = "or restore under a new name with `--to`"
@@ -241,9 +252,27 @@ class Restore:
                 "chmod` opens them",
                 stacklevel=_STACK_LEVEL,
             )
+        if plan.private:
+            warnings.warn(
+                f"{min(plan.private)!r} is private ({len(plan.private)} in all), since the saved "
+                "array was deleted or replaced, and may have been closed; `saltpan chmod` opens "
+                "it, as does a restore with `--keep-modes`",
+                stacklevel=_STACK_LEVEL,
+            )
         if kept := plan.records.kept:
             message = f"{kept[0]!r} keeps its present attributes ({len(kept)} in all)"
             warnings.warn(f"{message}; the saved ones differ", stacklevel=_STACK_LEVEL)
+
+
+def _owner_named(owner: int | str | None) -> Owner | None:
+    if not isinstance(owner, str):
+        return owner
+    if owner == "saved":
+        return "saved"
+    try:
+        return int(owner) if owner.isdecimal() else pwd.getpwnam(owner).pw_uid
+    except KeyError:
+        raise ValueError(f'the owner is "saved" or a user, and {owner!r} is neither') from None
 
 
 def _commit(revision: Revision, quota_pauses_s: Sequence[float]) -> None:

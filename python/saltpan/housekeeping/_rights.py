@@ -88,9 +88,14 @@ def _check_unmixed(loose: Collection[Saved]) -> None:
             )
 
 
-def check_not_taken(pool: Pool, wanted: Mapping[str, Saved], live: Live) -> None:
-    """Anyone can take the name of a group that was deleted, and would control what is put in it."""
-    trusted = {os.geteuid(), *_access.operators(pool)}
+def check_not_taken(
+    pool: Pool, wanted: Mapping[str, Saved], live: Live, owner: int | str | None
+) -> None:
+    """Anyone can take the name of a group that was deleted, and would control what is put in it.
+
+    The `owner` to whom the caller gives the copies may have it.
+    """
+    trusted = {owner, os.geteuid(), *_access.operators(pool)}
     for name in sorted(wanted.keys() & live.groups.keys()):
         saved, now = wanted[name], live.groups[name]
         is_colleagues = saved.mode >> 3 & WRITE and saved.group == now.group

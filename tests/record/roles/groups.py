@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from ..log import now
-from .lineages import Lineages
+from .guards import Guards
 from .trials import Trials
 
 if TYPE_CHECKING:
@@ -48,10 +48,9 @@ class Groups(Trials):
         """Alone changes a tree. It notes what each step is to make of it, and looks afterwards."""
         self.top = top = f"{GARDEN}/{self.life}"
         self.saved: dict[str, tuple[Tree, dict[str, int]]] = {}
-        self.lineages = Lineages()
+        self.guards = Guards()
         self.arrays: dict[str, int] = {}  # The id of each, by name.
         self.values: dict[int, list[int]] = {}
-        self.restoring: dict[str, int] = {}  # By name, the saved id.
         self.persist("make", lambda pool: pool.create_group(top, exist_ok=True))
         tree = self.persist("survey", self.look)
         while self.running(0.1):
@@ -66,20 +65,17 @@ class Groups(Trials):
             self.log(op=op["op"], became=tree, looked=now())
 
     def look(self, pool: "Pool") -> Tree:
-        """Also follows which arrays have been written, and which have replaced each other."""
+        """Also follows which arrays have been written."""
         with pool.snapshot(self.top) as fixed:
             tree = describe(fixed)
             arrays = {name: each.__dask_tokenize__()[2] for name, each in fixed.items()}
             self.group_modes = {each.id: each.mode for each in fixed.groups.values()}
             self.ids = arrays | {name: each.id for name, each in fixed.groups.items()}
-        made = [name for name in self.restoring if arrays.get(name) != self.arrays.get(name)]
-        self.lineages.modes |= {id: tree[name]["mode"] for name, id in arrays.items()}
-        restored = {arrays[name]: self.restoring[name] for name in made}
-        self.lineages.note_step(self.arrays, arrays, restored)
+        self.guards.modes |= {id: tree[name]["mode"] for name, id in arrays.items()}
         values = {id: tree[name]["value"] for name, id in arrays.items()}
         for id in (id for id in values if self.values.get(id, values[id]) != values[id]):
-            self.lineages.note_change(id)
-        self.arrays, self.values, self.restoring = arrays, values, {}
+            self.guards.note_change(id)
+        self.arrays, self.values = arrays, values
         return tree
 
     def plan(self, tree: Tree, mark: int) -> Step:
@@ -138,13 +134,14 @@ class Groups(Trials):
             pool.delete_snapshot(old)
         pool.create_snapshot(label, self.top)
         self.saved[label] = tree, self.ids
-        self.lineages.note_saved(label, [*self.arrays.values()])
+        self.guards.note_saved(label, [*self.arrays.values()])
 
     def restore(self, tree: Tree) -> Step:
         """What exists keeps its permissions, what is newer stays, and no outer group changes.
 
         The rest gets its saved mode, less what has since been taken from the original. No array
-        has a reader who may not read the original now, or the array that has taken its place.
+        has a reader who may not read the original, and the copy of a deleted one is private
+        unless it replaces an array.
         """
         from saltpan.housekeeping import restore_snapshot
 
@@ -152,7 +149,9 @@ class Groups(Trials):
         name = self.draw.choice([each for each in saved if parent(each) in (*tree, GARDEN)])
         for each, node in under(saved, name).items():
             if is_array := "value" in node:
-                left, self.restoring[each] = self.lineages.allowed(label, ids[each]), ids[each]
+                left = self.guards.allowed(label, ids[each])
+                if each not in tree and ids[each] not in self.arrays.values():
+                    left &= 0o700
             else:
                 left = self.group_modes.get(ids[each], node["mode"])
             mode = tree[each]["mode"] if each in tree else node["mode"] & left

@@ -68,9 +68,12 @@ impl Pool {
         // Choosing may take longer than a version is held, so the next attempt must not do it again.
         let mut last = None;
         for _ in 0..MOST_ATTEMPTS {
-            let pinned = self.pin_newest(&asked, &mut choose, &mut last);
-            if let Some(tree) = pinned.map_err(guard::report)? {
-                return Ok(tree);
+            match self.pin_newest(&asked, &mut choose, &mut last) {
+                Ok(Some(tree)) => return Ok(tree),
+                Ok(None) => {}
+                // An array was replaced after the listing, and the hold had run out.
+                Err(late) if late.reason == Some(Reason::NotHeld) => {}
+                Err(error) => return Err(guard::report(error)),
             }
         }
         Err(Error::unavailable(format!(

@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Absences, Scheduler};
-use saltpan_proto::directory::Answer;
+use saltpan_proto::directory::{Answer, Query};
 use saltpan_proto::{VOTERS, codec};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
@@ -335,6 +335,9 @@ impl Replica {
         let Self { cx, raft, state, writer, leadership, .. } = self;
         let scheduler = leadership.as_ref().and_then(|leader| leader.scheduler.as_ref());
         self.queries.answer_some(cx, state, raft.activity() == Activity::Leaderless, |query| {
+            if let (&Query::Holds(pin), Some(scheduler)) = (query, scheduler) {
+                return scheduler.check_holds(&state.directory, pin).map(|()| Answer::Holds);
+            }
             let mut answer = state.directory.query(query);
             if let (Ok(Answer::Status(status)), Some(scheduler)) = (&mut answer, scheduler) {
                 scheduler.annotate(&state.directory, status);

@@ -1,6 +1,5 @@
 //! Whether a user may do something with an array's bytes. A refusal gives the array's present name.
 
-use itertools::Itertools;
 use saltpan_proto::{Access, ArrayId, Error, Intent, Result, STAGING_PREFIX, User, Version};
 
 use super::{Array, Arrays, Epoch};
@@ -75,10 +74,12 @@ impl Arrays {
             ((is_kept || !it.snapshots.is_empty()) && !it.is_group) || self.existing(id).is_ok()
         };
         let Some(array) = self.get(id).filter(counts) else { return Vec::new() };
-        let now = self.access_now(array);
+        let last = self.access_now(array);
+        let is_deleted = self.existing(id).is_err();
+        let now = if is_deleted { Access { mode: last.mode & 0o700, ..last } } else { last };
         let replaced = array.epoch(version).and_then(|it| it.last_access).filter(|_| is_kept);
         let purged = (version < array.purged_at).then_some(Access { mode: 0o600, ..now });
-        [now, array.access].into_iter().chain(replaced).chain(purged).dedup().collect()
+        [now, last, array.access].into_iter().chain(replaced).chain(purged).collect()
     }
 
     pub fn check_may_write(&self, array: &Array, user: &User) -> Result<()> {
@@ -112,6 +113,27 @@ impl Arrays {
             user.uid,
             self.name(array.id)
         )))
+    }
+
+    /// Whether a user who passes the other checks must also have a view of this version already.
+    ///
+    /// No `chmod` can reach a deleted array, so it is closed to all but its last owner and those who hold it.
+    /// A purged version is only its holders'. The directory knows of snapshots and batches, but not of views.
+    pub fn is_for_holders(
+        &self,
+        array: &Array,
+        user: &User,
+        version: Version,
+        epoch: Epoch,
+    ) -> bool {
+        let is_withdrawn = version < array.purged_at
+            || (user.uid != self.access_now(array).owner && self.existing(array.id).is_err());
+        let versions = epoch.from..epoch.until;
+        let is_held = || {
+            array.snapshots.range(versions.clone()).any(|(_, &uid)| uid == user.uid)
+                || self.holds.has_any(user.uid, versions.clone())
+        };
+        is_withdrawn && !user.operator && !is_held()
     }
 
     /// Turns down an append that the array cannot take.

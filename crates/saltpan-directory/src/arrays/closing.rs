@@ -8,6 +8,8 @@ use super::Arrays;
 
 const GROUP_READS: u16 = 0o040;
 const OTHERS_READ: u16 = 0o004;
+/// No process has this user id.
+const NOBODY: u32 = u32::MAX;
 
 impl Arrays {
     /// Call it once an array has been written or deleted, with the version of its write `before` that.
@@ -37,14 +39,13 @@ fn is_public(access: Access) -> bool {
     access.mode & (GROUP_READS | OTHERS_READ) == GROUP_READS | OTHERS_READ
 }
 
-/// Permissions for those who may read by both. The members of two groups at once cannot be told.
+/// Permissions for those who may read by both. Nothing tells who is in a group, so the members of two
+/// groups are left out, and so is an owner of only one of the two.
 fn both(then: Access, now: Access) -> Access {
     if is_public(then) {
         return now;
     }
     let kept = if then.group == now.group { now.mode } else { 0 };
-    // A new owner is taken to be in the array's group, and so keeps what that could read.
-    let is_inherited = then.group == now.group && then.mode & GROUP_READS != 0;
-    let owner = if is_inherited { now.owner } else { then.owner };
+    let owner = if then.owner == now.owner { now.owner } else { NOBODY };
     Access { owner, mode: then.mode & (kept | !(GROUP_READS | OTHERS_READ)), ..then }
 }

@@ -2,6 +2,7 @@
 //! read, so each of these pins every array that its user may read.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use saltpan_proto::{User, Version};
 use serde::{Deserialize, Serialize};
@@ -38,6 +39,11 @@ impl Holds {
 
     pub fn count_of(&self, uid: u32) -> usize {
         self.counts.get(&uid).copied().unwrap_or(0)
+    }
+
+    /// Whether a batch of this user's began at one of these versions.
+    pub fn has_any(&self, uid: u32, versions: Range<Version>) -> bool {
+        self.users.range(versions).any(|(_, user)| user.uid == uid)
     }
 
     /// The horizon from which a collection would drop a hold.

@@ -81,7 +81,9 @@ impl Directory {
         }
         self.arrays.check_may_read(source, user)?;
         self.arrays.check_may_read_past(source, user, version, epoch)?;
-        if !source.access.may_manage(user) {
+        if !source.access.may_manage(user)
+            || self.arrays.is_for_holders(source, user, version, epoch)
+        {
             return Err(Error::permission_denied(
                 "only its owner may share an array's bytes; copy them",
             ));

@@ -83,6 +83,7 @@ impl Directory {
             first_pages: Vec::new(),
             map_changes: Vec::new(),
             unchecked: Vec::new(),
+            for_holders: Vec::new(),
             part: batch.map(|(_, batch_version)| PartSources { batch_version, arrays: Vec::new() }),
         };
         // A writer's version is that of its locks, and it may be filling a hidden array.
@@ -103,6 +104,9 @@ impl Directory {
             self.arrays.check_access(array, &query.user, &declared.intent, budget)?;
             if declared.intent.reads() {
                 self.check_may_keep(array, &query.user, version, epoch)?;
+                if self.arrays.is_for_holders(array, &query.user, version, epoch) {
+                    begun.for_holders.push(array.id);
+                }
             }
             let opened = open(&self.arrays, array, epoch, &declared.intent)?;
             budget.spend(opened.array.spec.name.matches('/').count() as u64 * LEVEL_STEPS / 2)?;

@@ -9,7 +9,9 @@ mod shown;
 mod status;
 
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{ArrayId, Index, Reason, Result, Selection, SeriesId, TxnId, User, Version};
+use saltpan_proto::{
+    ArrayId, Error, Index, Reason, Result, Selection, SeriesId, TxnId, User, Version,
+};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -37,6 +39,8 @@ impl Directory {
             }
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Pin(query) => Answer::Pin(self.describe_pinned(query)?),
+            // The scheduler answers it.
+            Query::Holds(_) => return Err(Error::unavailable("the leader is changing")),
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
             Query::BatchUser { txn } => {

@@ -36,6 +36,7 @@ impl Directory {
             rows: epoch.rows,
             last_change: last_change_of_bytes(array).min(version),
             last_entry_change: self.names().entry_version(id).min(version),
+            is_for_holders: self.arrays.is_for_holders(array, user, version, epoch),
         }))
     }
 }

@@ -13,7 +13,6 @@ use saltpan_proto::planted::Bug;
 use saltpan_proto::safety::DrainWait;
 use saltpan_proto::{Garbage, Incarnation, NodeId, TxnId, Version};
 
-use super::lapses::kept_for;
 use crate::Directory;
 use crate::nodes::NodeRecord;
 
@@ -25,6 +24,15 @@ pub(super) const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 /// A node finds what does not fit by asking for verdicts.
 const MAX_QUEUED_GARBAGE: usize = 32_768;
 const MAX_GARBAGE_IN_REPLY: usize = 4096;
+/// How long a silent node's bytes are kept. A new leader counts from its own start.
+const KEPT_FOR: Duration = Duration::from_secs(300);
+/// Programs wait a minute for a node whose process has exited, and it then has to join.
+const KEPT_AFTER_EXIT_FOR: Duration = Duration::from_secs(75);
+
+/// How long the programs of a node that has lost its lease have to come back.
+pub(super) fn kept_for(has_exited: bool) -> Duration {
+    if has_exited { KEPT_AFTER_EXIT_FOR } else { KEPT_FOR }
+}
 
 /// How a probe failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -102,6 +110,8 @@ pub(super) struct Leases {
     overdue_after: Duration,
     /// For the nodes that this leader has heard in their last lease that ended.
     last_words: BTreeMap<NodeId, LastWord>,
+    /// The last pins of the nodes that have lost their leases, for as long as their versions are kept.
+    lapsed_pins: BTreeMap<NodeId, BTreeSet<(Pin, u32)>>,
     /// Before when nothing more is to be proposed about a node.
     quiet_until: BTreeMap<NodeId, Duration>,
 }
@@ -136,6 +146,7 @@ impl Leases {
                     self.last_words
                         .insert(node, LastWord { membership, programs_return_by, was_drained });
                 }
+                self.lapsed_pins.entry(node).or_default().extend(lease.pins);
             }
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
@@ -204,6 +215,8 @@ impl Leases {
 
     /// The leases and drains that should end.
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
+        self.lapsed_pins
+            .retain(|&node, _| directory.nodes.lapse(node).is_some_and(|it| it.keeps_versions));
         let mut maintenance = Vec::new();
         for (&node, record) in &directory.nodes.records {
             let (lease, incarnation) =
@@ -406,6 +419,15 @@ impl Leases {
     pub fn pins(&self) -> impl Iterator<Item = (NodeId, Pin, u32)> {
         let leases = self.leases.iter();
         leases.flat_map(|(&node, lease)| lease.pins.iter().map(move |&(pin, pid)| (node, pin, pid)))
+    }
+
+    /// Whether some node has granted this pin. Nothing if one may have done so before the version `since`,
+    /// and has yet to say.
+    pub fn has_granted(&self, pin: Pin, since: Version) -> Option<bool> {
+        let mut all = self.leases.values().map(|it| &it.pins).chain(self.lapsed_pins.values());
+        let is_found = all.any(|it| it.range((pin, 0)..(pin, Pin::UNCHECKED)).next().is_some());
+        let is_recent = |it: &NodeReport| it.report.as_ref().is_some_and(|it| it.horizon >= since);
+        (is_found || self.leases.values().all(is_recent)).then_some(is_found)
     }
 
     pub fn count_pins(&self) -> usize {

@@ -23,9 +23,9 @@ mod slow_nodes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use saltpan_proto::directory::{DrainMode, Heartbeat, HeartbeatReply, Maintenance};
+use saltpan_proto::directory::{DrainMode, Heartbeat, HeartbeatReply, Maintenance, Pin};
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{ArrayId, NodeId, Version};
+use saltpan_proto::{ArrayId, Error, NodeId, Reason, Result, Version};
 
 pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
@@ -310,6 +310,33 @@ impl Scheduler {
         })
     }
 
+    /// See [`Query::Holds`](saltpan_proto::directory::Query::Holds).
+    pub fn check_holds(&self, directory: &Directory, pin: Pin) -> Result<()> {
+        let (arrays, Pin { array: id, version, uid }) = (&directory.arrays, pin);
+        let array = arrays.get(id).ok_or_else(|| arrays.not_found(id))?;
+        let (since, why) = if version < array.purged_at && arrays.existing(id).is_ok() {
+            (array.purged_at, "its old versions have been purged")
+        } else {
+            let deleted_at =
+                if array.is_deleted() { array.last_overwrite } else { directory.version };
+            (deleted_at.max(array.purged_at), "it has been deleted or replaced")
+        };
+        let name = arrays.name(id);
+        match self.leases.has_granted(pin, since) {
+            Some(true) => Ok(()),
+            Some(false) => Err(Reason::NotHeld.error_of(
+                &name,
+                format!(
+                    "user {uid} may not read array {name:?} at version {version}: {why}, and no \
+                     snapshot or view of this user's holds it; ask its owner for a copy"
+                ),
+            )),
+            None => Err(Error::unavailable(format!(
+                "some node has yet to say who holds array {name:?} at version {version}; try again"
+            ))),
+        }
+    }
+
     /// Adds what only the leader knows: which processes hold old versions, what repair and drains wait
     /// for, and what is still to be widened.
     pub fn annotate(&self, directory: &Directory, status: &mut DirectoryStatus) {
@@ -322,12 +349,13 @@ impl Scheduler {
         let start_left = self.holds.wait_left(self.clock, &self.leases);
         let waits = self.dispatcher.repair_waits(self.clock, directory, start_left);
         status.repair_waits_s = waits.map(|it| it.as_secs());
-        let readers = self.leases.pins().filter_map(|(node, pin, pid)| {
+        let granted = || self.leases.pins().filter(|&(.., pid)| pid != Pin::UNCHECKED);
+        let readers = granted().filter_map(|(node, pin, pid)| {
             directory.old_version(pin, || format!("process {pid} on node {node}"))
         });
         status.old_versions.extend(readers.take(MAX_LISTED));
         if !status.lost_versions.is_empty() {
-            for (node, pin, pid) in self.leases.pins() {
+            for (node, pin, pid) in granted() {
                 let name = || format!("process {pid} on node {node}");
                 directory.name_keeper(&mut status.lost_versions, pin, name);
             }

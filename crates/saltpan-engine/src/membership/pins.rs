@@ -24,6 +24,8 @@ pub(crate) struct Pins(Arc<Mutex<Table>>);
 struct Table {
     newest_known: Version,
     low_watermarks: Counted<Version>,
+    /// Those of the low watermarks under which a user is listing arrays, to pin them next.
+    listings: Counted<(u32, Version)>,
     pins: Counted<(Pin, u32)>,
     /// Those of the pins that every collection from now on respects.
     secured: Counted<Pin>,
@@ -61,7 +63,25 @@ impl Pins {
         let mut table = self.0.lock();
         let version = table.newest_known;
         table.low_watermarks.add(version);
-        LowWatermark { pins: self.clone(), version }
+        LowWatermark { pins: self.clone(), version, lister: None }
+    }
+
+    /// A low watermark for a user who is about to list arrays, and to pin the version of that listing.
+    pub fn hold_for_listing(&self, uid: u32) -> LowWatermark {
+        let mut hold = self.low_watermark();
+        self.0.lock().listings.add((uid, hold.version));
+        hold.lister = Some(uid);
+        hold
+    }
+
+    /// Whether a user's hold for a listing covers this version.
+    pub fn is_listing(&self, uid: u32, version: Version) -> bool {
+        self.0.lock().listings.0.range((uid, Version(0))..=(uid, version)).next().is_some()
+    }
+
+    /// Whether some process has been granted this pin.
+    pub fn has_granted(&self, pin: Pin) -> bool {
+        self.0.lock().pins.0.range((pin, 0)..(pin, Pin::UNCHECKED)).next().is_some()
     }
 
     /// Pins versions for a process. The caller holds a low watermark at or below them.
@@ -126,11 +146,14 @@ impl Pins {
 pub(crate) struct LowWatermark {
     pins: Pins,
     pub version: Version,
+    lister: Option<u32>,
 }
 
 impl Drop for LowWatermark {
     fn drop(&mut self) {
-        self.pins.0.lock().low_watermarks.remove(&self.version);
+        let mut table = self.pins.0.lock();
+        table.low_watermarks.remove(&self.version);
+        self.lister.into_iter().for_each(|uid| table.listings.remove(&(uid, self.version)));
     }
 }
 

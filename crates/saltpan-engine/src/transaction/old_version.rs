@@ -1,9 +1,10 @@
 //! Making a pin on an old version safe. Whatever kept that version may let go at any moment, and the
-//! leader collects by the reports that it has.
+//! leader collects by the reports that it has. Also checks the versions that only their holders may read.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use saltpan_proto::directory::Command;
+use saltpan_proto::directory::{Command, Pin, Query};
 use saltpan_proto::{Error, Result};
 use tokio::time::sleep;
 
@@ -30,6 +31,18 @@ pub(super) async fn secure(node: &Node, mut pins: Pinned) -> Result<Option<Pinne
     node.control.wait_for(reported, IN_ITS_TURN).await.ok_or_else(|| Error::unavailable(why))??;
     pins.mark_secured();
     Ok(Some(pins))
+}
+
+/// Fails unless the user has this pin already, here or on another node. `Unavailable` while the leader cannot
+/// tell. It learns that from the nodes' horizons, so the caller must hold no low watermark.
+///
+/// A crash loses this node's pins. So until its programs have returned, their claims are believed.
+pub(super) async fn check_holds(node: &Node, pin: Pin, is_claim: bool) -> Result<()> {
+    if node.pins.has_granted(pin) || (is_claim && node.lease.awaits_programs.load(Ordering::SeqCst))
+    {
+        return Ok(());
+    }
+    node.ask(Query::Holds(pin)).await.map(drop)
 }
 
 pub(super) fn linger(node: &Node, secured: Pinned) {

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use saltpan_proto::directory::{Answer, Pin, PinQuery, Query};
 use saltpan_proto::share::Payer;
-use saltpan_proto::{ArrayId, PinnedArray, Result, User, Version};
+use saltpan_proto::{ArrayId, PinnedArray, Reason, Result, User, Version};
 
 use super::begin::{check_runs_programs, once_unpinned, retry};
-use super::old_version::secure;
+use super::old_version::{check_holds, secure};
 use super::outgoing::Outgoing;
 use super::returning::announce_reader;
 use super::{Role, Transaction};
@@ -40,7 +40,8 @@ pub(crate) async fn pin(
     Job::wait_for_service(node).await?;
     let uid = user.uid;
     let pin_of = move |array| Pin { array, version, uid };
-    let pin_all = || node.pins.pin(arrays.iter().copied().map(pin_of), pid);
+    let is_listed = node.pins.is_listing(uid, version);
+    let pin_all = || node.pins.pin(arrays.iter().copied().map(pin_of), Pin::UNCHECKED);
     let _early = pin_all();
     let _secured =
         if version < node.pins.horizon() { secure(node, pin_all()).await? } else { None };
@@ -50,7 +51,15 @@ pub(crate) async fn pin(
         let query = Query::Pin(PinQuery { user, arrays, version, reader, is_renewal });
         unpack!(node.ask(query).await?, Answer::Pin(described) => described)
     };
-    let described = once_unpinned(None, || retry(&ask)).await?;
+    let mut described = once_unpinned(None, || retry(&ask)).await?;
+    for (&array, found) in arrays.iter().zip(&mut described).take_while(|_| !is_listed) {
+        if found.is_some_and(|it| it.is_for_holders) {
+            match retry(|| check_holds(node, pin_of(array), is_renewal)).await {
+                Err(why) if is_renewal && why.reason == Some(Reason::NotHeld) => *found = None,
+                checked => checked?,
+            }
+        }
+    }
     let found = arrays.iter().zip(&described).filter(|(_, it)| it.is_some());
     let mut pins = node.pins.pin(found.map(|(&array, _)| pin_of(array)), pid);
     // Begins at this version then need not wait for the leader.

@@ -66,15 +66,15 @@ pub(crate) fn announce_reader(node: &Node) -> Option<BoxFuture<'static, ()>> {
     Some(timeout(ANNOUNCE_WITHIN, heard).map(drop).boxed())
 }
 
-/// Begins again what the transaction `from` read. Nothing proves that the program had it, so it is
-/// checked like any begin at an old version.
+/// Begins again what the transaction `from` read. Nothing proves that the program had it, so its
+/// permissions are checked like those of any begin at an old version.
 pub(crate) async fn read_again(
     node: &Arc<Node>,
     from: TxnId,
     request: BeginRequest,
 ) -> Result<Transaction> {
     check_same_history(node, from).await?;
-    let mut txn = begin(node, request, None).await?;
+    let mut txn = begin(node, request, None, true).await?;
     if txn.job.is_none() {
         txn.outgoing = node.returned_readers.outgoing(node, txn.outgoing.payer);
     }

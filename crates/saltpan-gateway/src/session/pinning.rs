@@ -19,7 +19,7 @@ const HOLD_FOR: Duration = Duration::from_secs(2);
 pub(super) fn hold_versions(session: &Session, handle: Handle) -> Result<Work> {
     let reservation = session.transactions.reserve(handle, 0)?;
     let engine = &session.gateway.engine;
-    let hold = engine.hold_versions();
+    let hold = engine.hold_versions(session.user.uid);
     engine.host().spawn(async move {
         let _ = timeout(HOLD_FOR, reservation.forgotten.cancelled()).await;
         drop((hold, reservation));

@@ -39,6 +39,12 @@ pub struct Pin {
     pub uid: u32,
 }
 
+impl Pin {
+    /// Reported in place of a process id while the user's right to the version is being checked. Such a
+    /// pin keeps the version, but does not make its user a [holder](super::Query::Holds).
+    pub const UNCHECKED: u32 = u32::MAX;
+}
+
 /// What a node is reading, each pin with the process id of one reader.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinReport {

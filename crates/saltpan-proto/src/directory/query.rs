@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::LockOwner;
-use super::{Coding, Membership};
+use super::{Coding, Membership, Pin};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, Declared, Doubt, Error, Grid, GroupInfo, Incarnation,
@@ -66,7 +66,8 @@ pub enum Query {
     /// changes as that gets on.
     Bloated { user: User, coding: Coding },
     /// For each array or group, all the permissions that a user must pass to read it at this version.
-    /// The first are those that it has now, or had last. There are none if nothing of it is kept.
+    /// The first are those that it has now, which admit only its last owner if it is a deleted array. The
+    /// second are its own, or its last. There are none if nothing of it is kept.
     /// Unless that version `is_kept`, as by a snapshot, only what exists, or is in some snapshot, counts.
     Accesses { arrays: Vec<ArrayId>, version: Version, is_kept: bool },
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
@@ -80,6 +81,9 @@ pub enum Query {
     Doubts { after: u64 },
     /// Some arrays at a version that the node is pinning.
     Pin(PinQuery),
+    /// Fails unless some node has reported this pin. It is for a version that only its holders may read,
+    /// and only the leader can answer. `Unavailable` until all nodes have reported since that became so.
+    Holds(Pin),
 }
 
 /// The answer to a [`Query`].
@@ -121,6 +125,7 @@ pub enum Answer {
     Doubts(Vec<Doubt>),
     /// `None` for an array that does not have the version.
     Pin(Vec<Option<PinnedArray>>),
+    Holds,
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
@@ -172,6 +177,9 @@ pub struct Begun {
     /// The places of the ranges that lie among too many losses for one answer. They may have lost bytes,
     /// which [`Query::Losses`] finds.
     pub unchecked: Vec<usize>,
+    /// The arrays that the user may read at [`BeginQuery::at`] only if they already have a view of that
+    /// version. The node must check that: see [`Query::Holds`].
+    pub for_holders: Vec<ArrayId>,
 }
 
 /// Outside these `spans`, an array's map is the same at every version from `from` to `to`.

@@ -1,0 +1,60 @@
+# Rights follow an array's id
+
+Ends CHK10, OPR5, OPR6, OPR7, OPS23, OPS25 and TOL16. It replaces [successions](successions.md) and [restored identity](restored-identity.md).
+
+## The problem
+
+A rewrite or a restore makes a new array, and snapshots name the old one. So that `chmod` would still close them, format 9 guessed which array had succeeded which.
+Each fix added a case: TOL1, TOL3, TOL8, LBL8, OPR3, LDR1, RBK5. Four leaks were still open. In CHK10 the heir was chosen by a random id, and was wrong in 15 of 30 tries.
+
+## Who may read an array that is gone
+
+| Option | Why not, or why |
+|---|---|
+| Mend the ties between heirs | The fifth sibling of one bug. |
+| The stored rights, and those of what has the name now | After `mv a b; chmod 600 b` and a new `a`, the snapshot is open again. |
+| The stored rights alone, as in ZFS | No `chmod` closes a snapshot of a dataset that has been appended to (USR1). |
+| **Only its last owner and its holders** | Nothing is linked, so nothing can be linked wrongly. A holder could have copied the bytes. |
+
+The cost: a colleague's own snapshot outlasts a rewrite and a `chmod`, until a `purge`. And a third user no longer reads a replaced array from somebody else's snapshot.
+
+## Who is a holder
+
+The directory records snapshots and batches. Views are known only to their nodes, and reach the leader in heartbeats.
+
+| Option | Why not, or why |
+|---|---|
+| Let everyone in until a collection has passed the deletion | That is up to a second after a `chmod` has returned, and a read in that second makes a holder for good. |
+| The pinners that a collection logs | A refused begin pins its version for a moment, and would be logged. An array with no bytes may never get that collection. |
+| A signed ticket with each view | Exact across crashes, but it must pass through every binding and every pickle, and outlast a rotation of the key. |
+| Hide a deleted array's id | Ids are derived from their siblings', and are in manifests. |
+| **The node's own pins, and else the leader's reports** | No stored state, and no cost for an array that exists. |
+
+A pin is reported as `Pin::UNCHECKED` until the user's right to it is known, so an attempt never counts. The leader says yes as soon as it has the pin, and no once every node's horizon has passed the deletion.
+So a refusal just after a replacement waits for a heartbeat or two. The asker drops its low watermark first, or it would wait for itself.
+A hold for a listing counts too. Without that, a dataset that is replaced faster than it is listed could never be opened.
+
+## Stored rights (OPR6)
+
+`closing::both` took a new owner to be in the array's group. Keeping the first owner instead would let the former owner back in after the new one had closed, overwritten and opened the array.
+So a version that two owners have closed has no owner. A purged version needs a holder, so a new owner does not get it.
+
+## Restores (OPR5, TOL16)
+
+- A copy went to the array's present owner, and `_heirs` guessed a deleted group's. Now it goes to the saved owner, and a change of hands is refused without `--owner`. That also covers DAT10, OPS21 and OPR1.
+- A deleted array's last mode may be stale, since its replacement may have been closed. So its copy is private. Over an array of the same owner it takes that mode, or every rollback would close a shared dataset.
+- `_has_other_history` tried to tell a pool from an older copy of it by reading the variable. A backup without checksums of its labels is now restored only outside its dataset.
+
+## Purge (USR3)
+
+By name alone, a purge of `moved/level` missed what was replaced as `gauges/level`. So a deleted array records the id of the group that its name was in, and a purge follows that group's moves.
+This is a fact of the deleting commit. An array that is freed in a later entry records none, so what takes its name meanwhile gets nothing (OPS25).
+
+## What the pool cannot tell apart
+
+| Remainder | Why the calls are the same |
+|---|---|
+| A forged claim just after a node starts | A crash loses the node's pins, perhaps with the leader. A true claim and a false one both name only an array and a version. The forger gets what they could read when it was deleted. |
+| A purge by a new name misses an array that was replaced under another, if the array itself was renamed since, or its group was made anew | `replace a; mv a b` and `rm a; create b` differ only in whether the new bytes continue the old. Purge by the snapshot's name. |
+| A purge takes an array that was renamed to this name by mistake, and replaced by a restore (TOL8) | A rewrite makes the same calls, and must be purged. |
+| A restore in place opens values that were closed only through a replacement, if the name has since got an open array of the same owner | The owner may have opened it on purpose. The copy is never more open than the array that it replaces, or than the saved one ever was. |
