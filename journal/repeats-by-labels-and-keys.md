@@ -43,6 +43,7 @@ The first and the last read Dask's internals. `test_rerun_tasks.py` fails if eit
 ## What gives the pool the same calls
 
 - `a[:] = a[:] + 1`, and an append whose label or key is computed from what is stored, or from a clock, in a subtask. The repeat is a new, valid change.
+- A task of the client's that appends with no key and no labels, runs on after its computation has failed, and is then submitted anew. That is two appends, as when both are meant.
 - A program that no longer descends from the worker (a daemon, `ssh`, `sbatch`, another PID namespace), or whose worker has `use-file-locking` off. It is any program.
 - A subtask that a worker's coroutine, or the thread of a worker without saltpan, hands to `fire_and_forget`: nothing says who submitted it once that client has dropped the future. In a cluster inside the client's process, the same goes for any that a coroutine or an actor submits.
 

@@ -17,7 +17,7 @@ import xarray as xr
 
 import saltpan
 from datasets.test_datasets import two_workers
-from saltpan.xarray import write_dataset
+from saltpan.xarray import SaltpanStore, write_dataset
 from standins import wait_until
 
 ONE = xr.Dataset({"v": (("t", "x"), np.ones((1, 1)))})
@@ -105,6 +105,10 @@ def dataset(pool, **how):
     write_dataset(ONE, "d", append_dim="t", pool=pool, **how)
 
 
+def to_a_store(pool, **how):
+    ONE.dump_to_store(SaltpanStore(pool, "d", append_dim="t", **how))
+
+
 def delayed(pool, **how):
     write_dataset(ONE.chunk(), "d", append_dim="t", compute=False, pool=pool, **how).compute()
 
@@ -116,6 +120,7 @@ CHANGES = {
     "batch": in_a_batch,
     "thread": lambda pool: ThreadPoolExecutor(1).submit(append, pool).result(),
     "dataset": dataset,
+    "store": to_a_store,
     "rewritten dataset": lambda pool: write_dataset(ONE, "d", append_dim="x", pool=pool),
 }
 BY_OTHERS = {
@@ -125,6 +130,8 @@ BY_OTHERS = {
     "subtask's subtask": two_levels_down,
     "thread's subtask": from_a_thread,
     "subtask's dataset": lambda pool, **how: in_a_subtask(dataset, pool, **how),
+    "subtask's store": lambda pool, **how: in_a_subtask(to_a_store, pool, **how),
+    "subtask's delayed append": lambda pool, **how: in_a_subtask(delayed, pool, **how),
     "batch of tasks": in_another_task,
     "batch by its id": by_the_batchs_id,
     "program": in_a_program,

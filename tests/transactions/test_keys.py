@@ -94,3 +94,16 @@ def test_receipts_are_charged_and_go_with_their_array(pool):
     add(pool.create("a", 0, "i8"), "append", 0)
     wait_until(lambda: table.id not in [it.id for it in tables(pool)], "the receipts to go")
     assert len(tables(pool)) == 1
+
+
+def test_a_step_of_a_job_may_bring_the_first_key(stand_ins, pool):
+    array = pool.create("a", 0, "i8")
+    job = """
+        for step in saltpan.team().steps(2):
+            with step.transaction(pool.open("a").append(1, key=step.number)) as (row,):
+                row[:] = step.number
+    """
+    stand_ins.run(0, job)
+    with pytest.raises(saltpan.NotRepeatable):
+        add(array, "append", 1)
+    assert array[:].tolist() == [0, 1]

@@ -151,7 +151,10 @@ class SaltpanStore(WritableCFDataStore):
             merge = partial(_merged_group, attributes, unlimited_dims)
             plan.additions.set_group(self.name, merge, self._layout if self._exists else None)
         if plan is not writer:
-            plan.commit(Revision(self.pool), compute=True)
+            revision, is_exempt = Revision(self.pool), self._allow_repeats or plan.key is not None
+            revision.is_repeat_harmless = self._append_dim is None or is_exempt
+            revision.is_anonymous = not plan.has_new_labels
+            plan.commit(revision, compute=True)
             self._is_outdated = True
             with contextlib.suppress(Error):  # It has been written, so this must not raise.
                 self._read_layout()
