@@ -1,6 +1,6 @@
 """The processor time that the check of a job's variables adds to an empty step.
 
-saltpan run --ranks 1 -- python bench/step_checks.py
+saltpan run --restartable --ranks 1 -- python bench/step_checks.py
 """
 
 import time

@@ -1,6 +1,6 @@
 """Heat spreading through a plate.
 
-saltpan run --ranks 4 -- python examples/diffusion.py
+saltpan run --restartable --ranks 4 -- python examples/diffusion.py
 """
 
 import numpy as np

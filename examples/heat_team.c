@@ -1,7 +1,7 @@
 /* heat.c as a job of many ranks, which carries on if a node is lost or drained.
  *
  *     cc -O2 heat_team.c $(saltpan flags) -o heat_team
- *     saltpan run --ranks 8 -- ./heat_team 8192 10
+ *     saltpan run --restartable --ranks 8 -- ./heat_team 8192 10
  */
 #include <saltpan.h>
 #include <stdio.h>

@@ -1,6 +1,6 @@
 """k-means on many ranks, until no centre moves.
 
-saltpan run --ranks 4 -- python examples/kmeans.py
+saltpan run --restartable --ranks 4 -- python examples/kmeans.py
 """
 
 import numpy as np

@@ -27,7 +27,7 @@ The tests are `tests/transfer/test_hdf5_names.py` and `tests/jobs/test_state_obj
 Opening from memory could have been kept for files that name no others. But that needs a walk over HDF5's links and layouts, and a kind that it missed would be silent again.
 
 A step now walks the state's lists. With 10,000 tuples and 10,000 floats in them, saving the state takes 14 ms, where it took 1.6 (one run each).
-A name for an object's attribute, or for a slice of an array, is still not restored. [Jobs](../docs/jobs.md#what-a-restart-repeats) says so.
+A name for an object's attribute, or for a slice of an array, is still not restored. [Jobs](../docs/jobs.md) says so.
 
 ## Tried, with nothing else found
 

@@ -11,6 +11,6 @@
 **Cost.** That wait, at most once for a team.
 
 **What is left.** A rank that is paused for longer at that point. Ranks would have to agree on which memory they use, across a restart, and the handover's format has no room for that.
-A rank that hangs cannot be told from one that computes, so that is a [limit](../docs/jobs.md#limits) and no bug.
+A rank that hangs cannot be told from one that computes, so that is a [limit](../docs/jobs.md) and no bug.
 
 **Tests.** `test_a_team_outlives_a_restart_while_only_some_ranks_have_their_shared_memory`, whose case `long` is expected to fail.

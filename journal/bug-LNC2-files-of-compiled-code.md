@@ -12,4 +12,4 @@
 
 **Cost.** About seven system calls for each file that a Slurm job or a rank opens, and a `stat` of each output in each step. It was not measured. A C or Fortran job that makes its log anew outside `repeatable` is refused.
 
-**What is left.** See [output files](../docs/jobs.md#output-files). A file that someone else shortened only gets a warning, since a rotated log would otherwise end a job for good.
+**What is left.** See [output files](../docs/jobs.md). A file that someone else shortened only gets a warning, since a rotated log would otherwise end a job for good.

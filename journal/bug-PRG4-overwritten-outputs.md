@@ -23,4 +23,4 @@ before it. That replaces the reading of Fortran's cuts, and also refuses most lo
 **Cost.** A step that changes a file lists the process's descriptors. It was not measured. A job whose log was deleted before it is carried on is now refused, until it opens the log inside `repeatable()`.
 So is one whose first resumed step is the first to rewind a file that earlier steps wrote in sequence. If just one had, that is so only if no later step rewinds it too.
 
-**What is left** stays listed as LNC2: see [output files](../docs/jobs.md#output-files).
+**What is left** stays listed as LNC2: see [output files](../docs/jobs.md).

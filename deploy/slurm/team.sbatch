@@ -1,22 +1,33 @@
 #!/bin/sh
-# sbatch team.sbatch RANKS PROGRAM [ARGS...]
+# [SALTPAN_RESTARTABLE=1] sbatch team.sbatch RANKS PROGRAM [ARGS...]
 #
-# For a program that uses steps. It goes on with the machines that are left when one dies or is
-# drained. If none is left the job is requeued, and carries on from its last step.
+# Runs a team. With that variable, the job goes on with the machines that are left when one dies or is
+# drained. If none is left it is requeued, and carries on from its last step. Without it, the job is
+# never run again.
 #SBATCH --job-name=saltpan-team
 #SBATCH --nodes=8
 #SBATCH --exclusive
 #SBATCH --time=02:00:00
 #SBATCH --no-kill
-#SBATCH --requeue
+#SBATCH --no-requeue
 #SBATCH --open-mode=append
 set -u
 most_restarts=5
 ranks=$1
 shift
+job=$SLURM_JOB_ID
+if [ "${SLURM_ARRAY_JOB_ID:-}" = "$job" ]; then
+    # An array's last task has the array's id, which to scontrol means every task.
+    job=${job}_$SLURM_ARRAY_TASK_ID
+fi
+if [ "${SALTPAN_RESTARTABLE:-}" = 1 ]; then
+    scontrol update JobId="$job" Requeue=1
+else
+    most_restarts=0
+fi
 
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 --whole \
-    saltpan run --uses-steps --ranks "$ranks" -- "$@"
+    saltpan run --ranks "$ranks" -- "$@"
 # srun fails if any machine has, so the pool is asked how the job ended.
 saltpan job --check "$SLURM_JOB_ID" >&2 && exit
 # This machine's node may be one that was lost, so the other machines ask too.
@@ -28,11 +39,6 @@ if echo "$ends" | grep -qx 0; then
 fi
 # Status 75 says that the job ran out of nodes, or that the machine's node does not answer.
 [ "$ends" = 75 ] || exit 1
-job=$SLURM_JOB_ID
-if [ "${SLURM_ARRAY_JOB_ID:-}" = "$job" ]; then
-    # An array's last task has the array's id, which to scontrol means every task.
-    job=${job}_$SLURM_ARRAY_TASK_ID
-fi
 # SLURM_RESTART_COUNT may be that of the job that submitted this one.
 restarts=$(scontrol show job "$job" | sed -n 's/.* Restarts=\([0-9]*\) .*/\1/p')
 if [ "$restarts" -lt $most_restarts ]; then

@@ -9,6 +9,7 @@ See docs/guide.md.
 """
 
 from saltpan._native import VERSION as __version__  # noqa: N811
+from saltpan._repeatable import repeatable
 from saltpan.account import Account
 from saltpan.array import Array
 from saltpan.attributes import Attributes
@@ -66,5 +67,6 @@ __all__ = [
     "__version__",
     "connect",
     "pinned",
+    "repeatable",
     "team",
 ]

@@ -94,7 +94,7 @@ class Deadlock(Error):
 class TeamBroken(Error):
     """A rank or its node is gone, or the ranks have made different calls. Let the process end.
 
-    After the loss of a node, `saltpan run` starts all ranks again.
+    After the loss of a node, `saltpan run --restartable` starts all ranks again.
     """
 
 

@@ -180,6 +180,8 @@ class Team:
 
         A restart makes them again, so they must do no harm the second time. Reads in the block may
         then see what later steps have committed, where other such reads raise `NotRepeatable`.
+        A file that is opened in it may stay open across steps, and may lose or repeat lines. While
+        the block lasts, all that also holds for the processes that this rank has started.
         """
         return repeatable()
 
@@ -213,15 +215,13 @@ class Team:
         if stack and self._variables:
             self._variables.read_attributes(stack)
         snapshots.describe()
-        cleared = files.enter_loop()
+        read = files.enter_loop() if self._native.may_be_restarted() else files.Stretch({})
         has_run = self._native.begin_loop(_connection(), count, stack.identity() if stack else 0)
         is_committed = False
 
         def finish(frame: FrameType) -> None:
             nonlocal is_committed
             self._hand_over_state()
-            if stack and not is_committed:
-                files.end_step()
             if stack and self._variables and not is_committed:
                 self._variables.commit(stack, is_last=True, finish=frame)
             self._native.finish()
@@ -230,7 +230,7 @@ class Team:
         try:
             self._load_state()
             if stack and self._variables:
-                self._variables.enter(stack, cleared)
+                self._variables.enter(stack, read)
             self._state.enter_loop()
             if has_run:
                 self._state.restore(self._native.state(_STATE_KEY))
@@ -238,7 +238,7 @@ class Team:
             if stack and self._variables:
                 self._variables.check(stack, is_done=begun is None)
             while begun:
-                step = Step(finish, *begun)
+                step = Step(self._native, finish, *begun)
                 at_start = self._state.dumps() if is_interactive else None
                 try:
                     self._state.values.is_in_step = True
@@ -246,8 +246,6 @@ class Team:
                 finally:
                     step._finish, self._state.values.is_in_step = None, False
                     self._hand_over_state()
-                if stack and not is_committed:
-                    files.end_step()
                 if stack and self._variables and not is_committed:
                     self._variables.commit(stack, is_last=step.number + 1 == count)
                 begun = self._native.next_step()
@@ -298,7 +296,10 @@ class Step:
         batch: The id of its batch, for other processes that add parts.
     """
 
-    def __init__(self, finish: Callable[[FrameType], None], number: int, batch: str) -> None:
+    def __init__(
+        self, team: _native.Team, finish: Callable[[FrameType], None], number: int, batch: str
+    ) -> None:
+        self._team = team
         self._finish: Callable[[FrameType], None] | None = finish
         self.number, self.batch = number, batch
 
@@ -314,6 +315,16 @@ class Step:
         pool = ranges[0]._pool
         assert isinstance(pool, Pool)
         return pool.transaction(*ranges, timeout=timeout, batch=self.batch)
+
+    def log(self, text: str) -> None:
+        """Add a line to the job's log. It is committed with this step, and so exactly once.
+
+        `saltpan job NAME --log` prints the lines, by step and then by rank. A job that neither
+        `saltpan run` nor Slurm has started prints them as each step commits.
+        """
+        if self._finish is None:
+            raise ValueError(f"step {self.number} has ended")
+        self._team.log(text)
 
     def finish(self) -> None:
         """Commit this step, and end its loop for good. One rank's call ends it for all.

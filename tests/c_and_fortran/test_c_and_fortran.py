@@ -223,28 +223,48 @@ def test_a_program_whose_system_call_fails_on_a_view_is_told_why(
 @pytest.mark.parametrize("source", ["team.c", "team.f90"])
 def test_a_team_carries_on_from_its_last_step(build, stand_ins, pool, tmp_path, source):
     program = build(f"tests/native/{source}")
-    command = "run", "--ranks", 3, "--name", source, "--", program, tmp_path / "pass"
+    command = (
+        "run",
+        "--restartable",
+        "--ranks",
+        3,
+        "--name",
+        source,
+        "--",
+        program,
+        tmp_path / "pass",
+    )
     assert stand_ins.command(*command, check=False).returncode == 9
     assert pool.open("sums")[:].tolist() == [3 + 9] * 3
     (tmp_path / "pass").touch()
     stand_ins.command(*command)
     assert pool.open("sums")[:].tolist() == [3 + 9 + 18 + 30] * 3
     assert pool.open("sums").attrs["done"] == 1
+    assert stand_ins.command("job", source, "--log").stdout == "a step\n" * 12 * (".c" in source)
 
 
 @pytest.mark.parametrize("source", ["team.c", "team.f90"])
-def test_a_team_is_carried_on_only_once_it_is_declared_restartable(
+def test_a_restartable_team_makes_no_step_until_it_is_declared_so(
     build, stand_ins, pool, tmp_path, monkeypatch, source
 ):
     program = build(f"tests/native/{source}")
-    command = "run", "--ranks", 3, "--name", f"un-{source}", "--", program, tmp_path / "pass"
+    command = (
+        "run",
+        "--restartable",
+        "--ranks",
+        3,
+        "--name",
+        f"un-{source}",
+        "--",
+        program,
+        tmp_path / "pass",
+    )
     monkeypatch.setenv("UNDECLARED", "1")
-    assert "`saltpan_declare_restartable`" in stand_ins.command(*command, check=False).stderr
     (tmp_path / "pass").touch()
     refused = stand_ins.command(*command, check=False)
     assert refused.returncode != 0
     assert "`saltpan_declare_restartable`" in refused.stderr
-    assert pool.open("sums")[:].tolist() == [3 + 9] * 3
+    assert pool.open("sums")[:].tolist() == [0] * 3
     monkeypatch.delenv("UNDECLARED")
     stand_ins.command(*command)
     assert pool.open("sums")[:].tolist() == [3 + 9 + 18 + 30] * 3
@@ -259,7 +279,18 @@ def test_a_restarted_team_does_not_read_its_steps_attribute(
     build, stand_ins, pool, monkeypatch, key, step
 ):
     u, program = pool.create("u", 1, attrs={"day": 0}), build("tests/native/team_attribute.c")
-    command = "run", "--ranks", 1, "--name", f"{key}-{step}", "--", program, key, step
+    command = (
+        "run",
+        "--restartable",
+        "--ranks",
+        1,
+        "--name",
+        f"{key}-{step}",
+        "--",
+        program,
+        key,
+        step,
+    )
     monkeypatch.setenv("FIRST_RUN", "1")
     assert stand_ins.command(*command, check=False).returncode == 9
     monkeypatch.delenv("FIRST_RUN")

@@ -51,7 +51,18 @@ def test_a_write_outside_the_steps_is_refused(start_pool, public_dir, writer):
     flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
     build = ["cc", "-shared", "-fPIC", "kernel.c", *flags, "-o", "kernel.so"]
     subprocess.run(build, cwd=public_dir, check=True)
-    command = [COMMAND, "run", "--ranks", "5", "--", sys.executable, "-c", _JOB, writer]
+    command = [
+        COMMAND,
+        "run",
+        "--restartable",
+        "--ranks",
+        "5",
+        "--",
+        sys.executable,
+        "-c",
+        _JOB,
+        writer,
+    ]
     with subprocess.Popen(
         command, cwd=public_dir, env=stand_ins.env, stdout=subprocess.PIPE
     ) as job:

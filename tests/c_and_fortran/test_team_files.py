@@ -1,10 +1,11 @@
-"""A Fortran job's output files (LNC2, PRG4, PRG5, PRG8), and its long messages (LNC8)."""
+"""A Fortran job's output files (PRG4, PRG5, PRG8, RST5, RST6), and its long messages (LNC8)."""
 
+import secrets
 import subprocess
 
 import pytest
 
-from jobs.launching import launched
+from jobs.launching import failure, launched, report, restartable
 from standins import COMMAND
 
 PROGRAM = """
@@ -31,63 +32,58 @@ def built(folder, body: str) -> list[str]:
     return [str(folder / "job")]
 
 
-@pytest.mark.parametrize("how", ["status='replace'", "status='unknown'", "position='append'"])
-def test_a_restart_keeps_the_steps_lines_or_is_refused(stand_ins, pool, public_dir, how):
-    body = f"""
-        open (10, file="rows", {how})
-        inquire (file="go", exist=may_go_on)
-        call saltpan_steps(team, 4)
-        do while (saltpan_next_step(team, step))
-          if (step == 3 .and. .not. may_go_on) call kill(getpid(), 9)
-          write (10, *) step
-        end do
-    """
-    program, name = built(public_dir, body), "rows-" + how.split("'")[1]
-    for _ in range(2):
-        with launched(stand_ins, 1, program, "--name", name) as job:
-            errors = job.communicate(timeout=120)[1]
-        (public_dir / "go").touch()
-    if "append" in how:
-        assert (job.returncode, (public_dir / "rows").read_text().split()) == (0, [*"1234"]), errors
-    else:
-        assert job.returncode
-        assert "its steps write" in errors
-
-
-def carried_on(stand_ins, folder, program: list[str]) -> tuple[int, str]:
-    """How a job ends that dies once, and goes on when there is a file `go`."""
-    for _ in range(2):
-        with launched(stand_ins, 1, program, "--name", "files-" + folder.name) as job:
-            errors = job.communicate(timeout=120)[1]
-        (folder / "go").touch()
-    return job.returncode, errors
-
-
 @pytest.mark.parametrize(
     ("before", "record"),
     [
+        ("open (10, file='fort.10', status='replace')", "write (10, *) step"),
+        ("open (10, file='fort.10', position='append')", "write (10, *) step"),
         ("open (10, file='link/fort.10')", "write (10, *) step"),
         ("open (10, file='fort.10', access='stream')", "write (10) step"),
         ("", "write (10, *) step"),
         ("open (10, file='fort.10')", "rewind (10); write (10, *) step"),
     ],
-    ids=["linked", "stream", "never opened", "rewound"],
+    ids=["replaced", "appended to", "linked", "stream", "never opened", "rewound"],
 )
-def test_a_restart_is_refused_only_if_it_overwrites_the_steps_records(
+def test_a_unit_that_stays_open_is_refused_before_a_step_commits(
     stand_ins, pool, public_dir, before, record
 ):
     (public_dir / "link").symlink_to(".")
     body = f"""
         {before}
-        inquire (file="go", exist=may_go_on)
         call saltpan_steps(team, 4)
         do while (saltpan_next_step(team, step))
-          if (step == 3 .and. .not. may_go_on) call kill(getpid(), 9)
           {record}
         end do
     """
-    status, errors = carried_on(stand_ins, public_dir, built(public_dir, body))
-    assert ("its steps write" in errors) == bool(status) == ("rewind" not in record), errors
+    assert_refused_at_once(stand_ins, built(public_dir, body), "fort.10")
+
+
+def assert_refused_at_once(stand_ins, program: list[str], said: str) -> None:
+    with restartable(stand_ins, 1, program, "--name", name := secrets.token_hex(4)) as job:
+        errors = job.communicate(timeout=120)[1]
+    assert (job.returncode != 0, said in errors) == (True, True), errors
+    assert report(stand_ins, name)["steps"] == 0
+
+
+def test_a_unit_that_each_step_closes_and_the_log_keep_the_steps_lines(stand_ins, pool, public_dir):
+    body = """
+        inquire (file="go", exist=may_go_on)
+        call saltpan_steps(team, 4)
+        do while (saltpan_next_step(team, step))
+          call saltpan_step_log(team, "step " // achar(48 + step) // "   ")
+          if (step == 3 .and. .not. may_go_on) call kill(getpid(), 9)
+          open (10, file="rows", position="append")
+          write (10, *) step
+          close (10)
+        end do
+    """
+    program = built(public_dir, body)
+    for status in 137, 0:
+        with restartable(stand_ins, 1, program, "--name", "rows") as job:
+            assert failure(job)[0] == status
+        (public_dir / "go").touch()
+    assert (public_dir / "rows").read_text().split() == [*"1234"]
+    assert stand_ins.command("job", "rows", "--log").stdout == "step 1\nstep 2\nstep 3\nstep 4\n"
 
 
 CXX = """
@@ -98,24 +94,25 @@ int main(int, char **words) {
     saltpan_pool *pool; saltpan_team *team; int64_t step;
     std::filesystem::current_path(words[1]);
     saltpan_connect(&pool), saltpan_team_join(pool, &team), saltpan_declare_restartable(team);
-    std::ofstream rows("rows", std::ios::app);
     if (saltpan_steps(team, 3)) return 1;
-    while (!saltpan_next_step(team, &step) && step >= 0) {
-        if (step == 2 && !std::filesystem::exists("go")) std::_Exit(9);
-        rows << step << END;
+    std::ofstream rows;
+    while (!saltpan_next_step(team, &step)) {
+        if (step < 0) return 0;
+        if (!rows.is_open()) rows.open("rows", std::ios::app);
+        rows << step << ' ';
     }
+    return std::fputs(saltpan_last_error(), stderr), 1;
 }
 """
 
 
-@pytest.mark.open_bug("PRG5")
-@pytest.mark.parametrize("end", ["' '", "std::endl"], ids=["buffered", "control"])
-def test_a_cxx_stream_keeps_the_steps_lines(stand_ins, pool, public_dir, end):
-    (public_dir / "job.cc").write_text(CXX.replace("END", end))
+def test_a_cxx_stream_that_stays_open_is_refused_before_a_step_commits(stand_ins, pool, public_dir):
+    (public_dir / "job.cc").write_text(CXX)
     flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
     subprocess.run(["c++", "-std=c++17", "job.cc", *flags, "-o", "job"], cwd=public_dir, check=True)
-    status, errors = carried_on(stand_ins, public_dir, [str(public_dir / "job"), str(public_dir)])
-    assert (status, (public_dir / "rows").read_text().split()) == (0, [*"012"]), errors
+    assert_refused_at_once(
+        stand_ins, [str(public_dir / "job"), str(public_dir)], "open for writing"
+    )
 
 
 def test_long_messages_arrive_whole_within_a_nodes_memory(start_pool, public_dir):

@@ -47,7 +47,7 @@ def test_a_first_value_resets_no_total(start_pool, public_dir, start):
     (public_dir / "job.f90").write_text(TOTAL.format(start=start))
     flags = subprocess.check_output([COMMAND, "flags", "--fortran"], text=True).split()
     subprocess.run(["gfortran", *flags, "job.f90", "-o", "job"], cwd=public_dir, check=True)
-    command = [COMMAND, "run", "--ranks", "5", "--", "./job"]
+    command = [COMMAND, "run", "--restartable", "--ranks", "5", "--", "./job"]
     pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
     with subprocess.Popen(command, cwd=public_dir, env=stand_ins.env, **pipes) as job:
         job.stdout.readline()

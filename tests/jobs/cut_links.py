@@ -43,7 +43,7 @@ def launched(
 ) -> Iterator[list[subprocess.Popen]]:
     """A launcher on each of the nodes, as `srun` starts them."""
     launchers = []
-    words = ["run", "--uses-steps", "--ranks", len(nodes), "--", *python(code)]
+    words = ["run", "--restartable", "--ranks", len(nodes), "--", *python(code)]
     try:
         for task, node in enumerate(nodes):
             slurm = {"JOB_ID": job, "STEP_ID": 0, "NTASKS": len(nodes), "PROCID": task}

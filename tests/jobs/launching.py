@@ -45,6 +45,13 @@ def launched(
             launcher.kill()
 
 
+def restartable(
+    stand_ins: StandIns, ranks: int, command: Sequence[object], *options: object, **variables: str
+) -> contextlib.AbstractContextManager[Program]:
+    """`saltpan run --restartable`."""
+    return launched(stand_ins, ranks, command, "--restartable", *options, **variables)
+
+
 def failure(program: Program) -> tuple[int, str]:
     """The exit status of a program, and the last line of its errors."""
     _, errors = program.communicate(timeout=120)

@@ -44,7 +44,11 @@ def main(dir: Path) -> None:
         for node in cluster.nodes:
             slurm = {"JOB_ID": 1, "STEP_ID": 0, "NTASKS": NODES, "PROCID": node}
             with mock.patch.dict(os.environ, {f"SLURM_{k}": str(it) for k, it in slurm.items()}):
-                launchers.append(cluster.launch(node, "run", "--ranks", NODES, *python(JOB), dir))
+                launchers.append(
+                    cluster.launch(
+                        node, "run", "--restartable", "--ranks", NODES, *python(JOB), dir
+                    )
+                )
             stack.callback(lambda it=launchers[-1]: print(it.kill() or it.stdout.read()))
         assert wait_until(lambda: placement() == list(cluster.nodes), 120)
 

@@ -2,6 +2,7 @@
 
 A program has `np`, `pool` and `team`, a group `home` of its own, and calls `moment()` wherever it
 may die and `result(value)` at its end. Each run is a fork, which saves the time for imports.
+What comes before the line `JOB_STARTS`, if it has one, is done by an outsider before each run.
 """
 
 import builtins
@@ -25,6 +26,7 @@ PRELUDE = """import os, time, numpy as np, saltpan
 pool, team, home = saltpan.connect(), saltpan.team(), "job" + os.environ["SLURM_JOB_ID"]
 """
 DIED = 9
+JOB_STARTS = "# The job starts.\n"
 
 
 class Trial(NamedTuple):
@@ -45,6 +47,15 @@ class Trial(NamedTuple):
         ]
 
 
+def first_refusal(stand_ins: StandIns, program: str) -> str:
+    """Fails unless the first run is refused, and every restart too."""
+    [trial] = trials(stand_ins, program)
+    assert not trial.answer
+    assert "NotRepeatable: " in trial.warnings, trial.warnings
+    assert all(status for status, _, _ in trial.endings)
+    return trial.warnings.rpartition("NotRepeatable: ")[2]
+
+
 def trials(stand_ins: StandIns, *programs: str) -> list[Trial]:
     code = f"import sys; sys.path.insert(0, {str(Path(__file__).parents[1])!r})\n"
     code += "import jobs.restarting; jobs.restarting.main(sys.argv[1:])"
@@ -61,10 +72,23 @@ def _moment() -> None:
 
 def _run(script: Path, job: int, requeues: int, moments: int) -> tuple[int, str, str]:
     outputs = script.with_suffix(".out"), script.with_suffix(".err")
+    variables = {"SLURM_JOB_ID": job, "SLURM_RESTART_COUNT": requeues, "MOMENTS": moments}
+    outsiders, _, program = script.with_suffix(".txt").read_text().rpartition(JOB_STARTS)
+    script.write_text(PRELUDE + program)
+    if outsiders:
+        if not (pid := os.fork()):
+            try:
+                os.environ.update({name: str(value) for name, value in variables.items()})
+                exec(PRELUDE.replace("saltpan.team()", "None") + outsiders, {})
+                os._exit(0)
+            finally:
+                traceback.print_exc()
+                os._exit(1)
+        assert os.waitpid(pid, 0)[1] == 0
     if not (pid := os.fork()):
         for descriptor, path in enumerate(outputs, 1):
             os.dup2(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC), descriptor)
-        variables = {"SLURM_JOB_ID": job, "SLURM_RESTART_COUNT": requeues, "MOMENTS": moments}
+        variables["SALTPAN_RESTARTABLE"] = 1
         os.environ.update({name: str(value) for name, value in variables.items()})
         vars(builtins).update(moment=_moment, result=lambda it: print(it, flush=True))
         try:
@@ -103,5 +127,5 @@ def main(programs: list[str]) -> None:
         Path("model.py").write_text("day = 0\ndef advance():\n    global day\n    day += 1\n")
         Path("forcing.txt").write_text("1\n2\n4\n8\n")
         for program in programs:
-            Path("job.py").write_text(PRELUDE + program)
+            Path("job.txt").write_text(program)
             print(json.dumps(_try(Path(folder, "job.py"))), flush=True)

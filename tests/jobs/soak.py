@@ -12,7 +12,7 @@ import time
 import numpy as np
 
 import standins
-from jobs.launching import launched, python, report
+from jobs.launching import python, report, restartable
 
 NODES, RANKS, CELLS = 6, 4, 1 << 20
 JOB = f"""
@@ -57,7 +57,7 @@ def main(seed: int, seconds: float) -> None:
     rng, deadline = random.Random(seed), time.monotonic() + seconds
     with standins.running(NODES) as pool:
         enough = pool.dir / "enough"
-        with launched(pool, RANKS, [*python(JOB), enough], "--name", "soak") as job:
+        with restartable(pool, RANKS, [*python(JOB), enough], "--name", "soak") as job:
             assert job.stderr
             errors: list[str] = []
             threading.Thread(target=errors.extend, args=[job.stderr], daemon=True).start()

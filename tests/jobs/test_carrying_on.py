@@ -14,7 +14,7 @@ import pytest
 
 from history.network import isolating_command
 from jobs.cut_links import UNNAMED
-from jobs.launching import as_by_srun, launched, python, report
+from jobs.launching import as_by_srun, launched, python, report, restartable
 from standins import COMMAND, wait_until
 
 
@@ -56,7 +56,7 @@ def test_a_suspended_job_goes_on(start_pool, public_dir: Path, pause_s: int) -> 
                 y += 1
             time.sleep(0.1)
     """
-    with launched(stand_ins, 4, [*python(code), public_dir / "go"]) as job:
+    with restartable(stand_ins, 4, [*python(code), public_dir / "go"]) as job:
         pids = [job.pid, *(int(job.hear()) for _ in range(4))]
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
@@ -87,7 +87,8 @@ def test_a_stalled_terminal_loses_no_node(start_pool, public_dir: Path, keys: by
                 pass
         os.close(terminal)
 
-    command = [COMMAND, "run", "--ranks", "5", "--name", "quiet", "--", *python(code)]
+    command = [COMMAND, "run", "--restartable", "--ranks", "5", "--name", "quiet", "--"]
+    command += python(code)
     streams = dict.fromkeys(["stdin", "stdout", "stderr"], line)
     env = stand_ins.env | {"TERM": "xterm"}
     with subprocess.Popen(command, env=env, cwd=public_dir, **streams) as job:

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from jobs.launching import launched, python, wait_until_gone
+from jobs.launching import python, restartable, wait_until_gone
 
 CODE = """
     u = pool.create("u", 1, "i8")
@@ -29,7 +29,7 @@ def test_an_old_rank_does_not_delete_the_finished_jobs_snapshot(start_pool, tmp_
     pool, command = stand_ins.connect(), [*python(CODE), go := tmp_path / "go"]
     pool.create("u", 1, "i8")
     pool.create_snapshot("latest", "u")
-    with launched(stand_ins, 1, command, "--name", "job") as old:
+    with restartable(stand_ins, 1, command, "--name", "job") as old:
         rank = int(old.hear())
         if frozen == "in_the_call":
             stand_ins.signal(signal.SIGSTOP, 1, 2)
@@ -40,7 +40,7 @@ def test_an_old_rank_does_not_delete_the_finished_jobs_snapshot(start_pool, tmp_
         stand_ins.signal(signal.SIGCONT, 1, 2)
         go.touch()
         stand_ins.wait_for_health()
-        with launched(stand_ins, 1, command, "--name", "job") as new:
+        with restartable(stand_ins, 1, command, "--name", "job") as new:
             new.finish()
         pool.open("u")[:] = 0
         os.kill(rank, signal.SIGCONT)

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from jobs.launching import as_by_srun, failure, launched, python
+from jobs.launching import as_by_srun, failure, launched, python, restartable
 from standins import COMMAND, StandIns
 
 COUNTING = """
@@ -25,6 +25,7 @@ COUNTING = """
 
 
 def srun(stand_ins: StandIns, job: int, ranks: int = 1, **variables: object) -> tuple[int, str]:
+    variables = {"SALTPAN_RESTARTABLE": 1} | variables
     variables |= {"SLURM_JOB_ID": job, "SLURM_SRUN_COMM_PORT": secrets.randbits(16)}
     first, *_ = map(failure, as_by_srun(stand_ins, [0] * ranks, COUNTING, **variables))
     return first
@@ -71,7 +72,7 @@ def test_launchers_that_get_the_same_id_again_carry_the_job_on(
     for name, value in slurm.items():
         monkeypatch.setenv(f"SLURM_{name}", str(value))
     for is_last in False, True:
-        with launched(stand_ins, 1, [*python(code), tmp_path / "go"], "--uses-steps") as job:
+        with restartable(stand_ins, 1, [*python(code), tmp_path / "go"]) as job:
             assert job.hear() == "waits"
             if is_last:
                 (tmp_path / "go").touch()
@@ -85,7 +86,7 @@ def test_a_name_does_not_carry_on_another_folders_job(stand_ins, pool, monkeypat
     def run(folder: Path, dies_in: str = "") -> tuple[int, str]:
         monkeypatch.chdir(folder)
         monkeypatch.setenv("DIES_IN", dies_in)
-        with launched(stand_ins, 1, python(COUNTING), "--name", name) as job:
+        with restartable(stand_ins, 1, python(COUNTING), "--name", name) as job:
             return failure(job)
 
     assert run(tmp_path, dies_in="2")[0] == 9
@@ -99,7 +100,7 @@ def test_a_ranks_variables_are_no_other_jobs(stand_ins, pool, monkeypatch):
     monkeypatch.setenv("SLURM_JOB_ID", "1")
     for dies_in in "2", "":
         monkeypatch.setenv("DIES_IN", dies_in)
-        with launched(stand_ins, 1, python(code), *name) as job:
+        with restartable(stand_ins, 1, python(code), *name) as job:
             printed = job.communicate(timeout=120)[0]
     inherited = json.loads(printed)
     late = subprocess.run(python(COUNTING), env=inherited, capture_output=True, text=True)
@@ -148,7 +149,11 @@ def test_the_script_requeues_only_its_own_task_of_an_array(tmp_path, array, requ
     slurm = {"JOB_ID": "7", "ARRAY_JOB_ID": array, "ARRAY_TASK_ID": "2"}
     env = {f"SLURM_{name}": value for name, value in slurm.items()} | {"PATH": os.fspath(tmp_path)}
     script = Path(__file__).parents[2] / "deploy/slurm/job.sbatch"
-    subprocess.run(["/bin/sh", script], env=env | {"SLURM_JOB_NUM_NODES": "1"}, cwd=tmp_path)
+    subprocess.run(
+        ["/bin/sh", script],
+        env=env | {"SLURM_JOB_NUM_NODES": "1", "SALTPAN_RESTARTABLE": "1"},
+        cwd=tmp_path,
+    )
     assert (tmp_path / "said").read_text() == f"requeue {requeued}\n"
 
 

@@ -2,26 +2,23 @@
 
 import pytest
 
-from jobs.launching import launched, python
-from jobs.restarting import trials
+from jobs.launching import python, restartable
+from jobs.restarting import JOB_STARTS, first_refusal, trials
 from jobs.test_variables import GROW, adding
 
 # Another process sets the inputs up before the first run, and makes a change before the second.
-OTHER = """
-import xarray
+OTHER = f"""
 name = home + "/in/rate"
-if not (pid := os.fork()):
-    pool = saltpan.connect()
-    if os.environ["SLURM_RESTART_COUNT"] == "0":
-        pool.create(name, 2**18, attrs={{"scale": 1}}, dims=["x"])[:] = 1
-        pool.create_snapshot(home, name)
-        np.savetxt("rate", [1])
-        os.mkdir(home + "-in")
-    elif os.environ["SLURM_RESTART_COUNT"] == "1":
-        rate = pool.open(name)
-        {change}
-    os._exit(0)
-assert os.waitpid(pid, 0)[1] == 0
+if os.environ["SLURM_RESTART_COUNT"] == "0":
+    pool.create(name, 2**18, attrs=dict(scale=1), dims=["x"])[:] = 1
+    pool.create_snapshot(home, name)
+    np.savetxt("rate", [1])
+    os.mkdir(home + "-in")
+elif os.environ["SLURM_RESTART_COUNT"] == "1":
+    rate = pool.open(name)
+    {{change}}
+{JOB_STARTS}import xarray
+name = home + "/in/rate"
 rate, u = pool.open(name), pool.create(home + "/u", 2)
 """
 WRITE = "rate[0] = 5"
@@ -80,7 +77,9 @@ CHANGED = {
     "pattern, beside an output": (
         "the listing",
         job(
-            NEW_FILE, "import glob; x = len(glob.glob(home + '-in/n*')); np.save(home + '-in/a', 1)"
+            NEW_FILE,
+            "import glob; x = len(glob.glob(home + '-in/n*'))\n"
+            "with team.repeatable(): np.save(home + '-in/a', 1)",
         ),
     ),
     "pattern of a path": (
@@ -149,7 +148,7 @@ def test_a_snapshot_that_another_rank_took_is_an_input(stand_ins, pool, tmp_path
     """
 
     def errors() -> str:
-        with launched(stand_ins, 2, python(code), "--name", f"given-{is_changed}") as job:
+        with restartable(stand_ins, 2, python(code), "--name", f"given-{is_changed}") as job:
             return job.communicate(timeout=120)[1]
 
     assert "status 9" in errors()
@@ -171,7 +170,7 @@ def test_a_file_that_one_rank_makes_repeatably_may_differ(stand_ins, pool, tmp_p
                 sys.exit(9)
     """
     for status in 9, 0:
-        with launched(stand_ins, 2, python(code), "--name", "stamped") as job:
+        with restartable(stand_ins, 2, python(code), "--name", "stamped") as job:
             errors = job.communicate(timeout=120)[1]
         assert job.returncode == status, errors
         (tmp_path / "mark").touch()
@@ -215,7 +214,10 @@ def test_a_file_that_libnetcdf_makes_anew_loses_no_step(stand_ins, pool, where):
                 nc.days += 1
         result(netCDF4.Dataset("out.nc").days)
     """
-    trials(stand_ins, program)[0].refusals()
+    if where == "if True":
+        assert "out.nc" in first_refusal(stand_ins, program)
+    else:
+        assert trials(stand_ins, program)[0].refusals() == []
 
 
 @pytest.mark.parametrize("saved", [2, 1], ids=["edited", "control"])
@@ -225,16 +227,33 @@ def test_what_another_program_reads_for_the_job_gives_no_mixed_answer(stand_ins,
     trial._replace(endings=trial.endings[1:]).refusals()
 
 
-@pytest.mark.open_bug("KN47")
-@pytest.mark.parametrize("name", ["SLURM_RESTART_COUNT", "UNSET"], ids=["changed", "control"])
-def test_a_variable_of_the_environment_gives_no_mixed_answer(stand_ins, pool, name):
-    [trial] = trials(stand_ins, adding(f"x = int(os.environ.get({name!r}, 0))", "", "x"))
-    trial._replace(endings=trial.endings[1:]).refusals()
+def test_a_variable_of_the_environment_that_a_step_has_kept_gives_no_mixed_answer(stand_ins, pool):
+    """KN47. The pool cannot see such a read outside the steps."""
+    kept = "for step in team.once(): team.state['x'] = int(os.environ['SLURM_RESTART_COUNT'])"
+    [trial] = trials(stand_ins, adding(kept, "", "team.state['x']"))
+    assert trial.refusals() == []
+
+
+@pytest.mark.parametrize("block", ["with team.repeatable()", "if True"], ids=["let", "control"])
+def test_a_work_tree_that_git_describes_may_change(stand_ins, pool, block):
+    program = f"""
+git = "git -c user.name=a -c user.email=a@localhost -C " + home
+if os.environ["SLURM_RESTART_COUNT"] == "0":
+    os.system(f"mkdir {{home}}; echo 1 >{{home}}/notes; {{git}} init -q; {{git}} add .")
+    assert not os.system(git + " commit -qm first")
+else:
+    os.system(f"echo 2 >{{home}}/notes")
+{JOB_STARTS}{block}: assert not os.system(f"git -C {{home}} describe --always --dirty >&2")
+"""
+    refusals = trials(stand_ins, adding(program, "", "1"))[0].refusals()
+    assert all("/notes" in it for it in refusals)
+    assert bool(refusals) == (block == "if True")
 
 
 def test_a_folder_that_steps_take_names_from_gives_no_mixed_answer(stand_ins, pool):
     program = adding(
-        "os.system(f'mkdir {home} && cd {home} && touch 1 2 4'); queue = sorted(os.listdir(home))",
+        "os.system(f'mkdir {home} && cd {home} && touch 1 2 4')\n"
+        f"{JOB_STARTS}queue = sorted(os.listdir(home))",
         "name = queue[step.number]; os.rename(f'{home}/{name}', f'{home}/9{name}')",
         "int(name)",
     )

@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from jobs.launching import failure, launched, python, report, wait_until_gone
+from jobs.launching import failure, launched, python, report, restartable, wait_until_gone
 from standins import COMMAND, wait_until
 
 
@@ -80,10 +80,10 @@ def test_a_name_carries_a_job_on_and_refuses_any_other(stand_ins, tmp_path):
     command = [*python(code), tmp_path / "go"]
 
     def again(ranks=2, extra=()):
-        words = "run", "--ranks", ranks, "--name", "long", "--", *command, *extra
+        words = "run", "--restartable", "--ranks", ranks, "--name", "long", "--", *command, *extra
         return stand_ins.command(*words, check=False)
 
-    with launched(stand_ins, 2, command, "--name", "long") as job:
+    with restartable(stand_ins, 2, command, "--name", "long") as job:
         assert [job.hear() for _ in range(3)][-1] == "[0, 1, 2]"
         assert "job long is running" in again().stderr
     (tmp_path / "go").touch()
@@ -106,10 +106,10 @@ def test_a_job_starts_although_the_node_that_was_admitting_it_dies(start_pool, t
             wait_for(sys.argv[1])
     """
     command = [*python(code), tmp_path / "go"]
-    with launched(stand_ins, 2, command, "--name", "long") as job:
+    with restartable(stand_ins, 2, command, "--name", "long") as job:
         assert job.hear() == "0"
     # The next launcher watches for 3 s, through the first node, whether that one still posts.
-    with launched(stand_ins, 2, command, "--name", "long", "--uses-steps") as job:
+    with restartable(stand_ins, 2, command, "--name", "long") as job:
         time.sleep(1)
         stand_ins.kill(0)
         (tmp_path / "go").touch()

@@ -13,7 +13,7 @@ import pytest
 
 from history.network import isolating_command
 from jobs import cut_links
-from jobs.launching import failure, launched, python, report, wait_until_gone
+from jobs.launching import failure, python, report, restartable, wait_until_gone
 from standins import wait_until
 
 READING = """
@@ -58,7 +58,7 @@ for step in team.steps(3):
         with socket.socket(socket.AF_UNIX) as probe:
             return probe.connect_ex(f"{stand_ins.dir}/run/node-{node}.sock") != 0
 
-    with launched(stand_ins, 2, command, "--uses-steps") as job, held.update(slice(0, 1)):
+    with restartable(stand_ins, 2, command) as job, held.update(slice(0, 1)):
         assert [job.hear(), job.hear()] == ["started"] * 2
         # A commit that is under way keeps the node running after it has stopped listening.
         stand_ins.start(node, "a = pool.open('held'); a[1] = a[2]; a[:1] = 1")
@@ -86,7 +86,7 @@ def test_a_job_is_restarted_whose_launcher_had_not_heard_of_its_steps(start_pool
                 y += 1
     """
     stand_ins = start_pool(4)
-    with launched(stand_ins, 1, [*python(code), tmp_path / "reached"], "--name", "early") as job:
+    with restartable(stand_ins, 1, [*python(code), tmp_path / "reached"], "--name", "early") as job:
         wait_until((tmp_path / "reached").exists, "the third step")
         stand_ins.kill(0)
         os.kill(job.pid, signal.SIGCONT)
@@ -118,7 +118,7 @@ def test_a_failed_call_excuses_a_rank_only_in_its_own_step(
     """
     other, go = start_pool(3), tmp_path / "go"
     command = ["env", "SALTPAN_RESTART_WAIT=0", *python(code), other.dir, go, failing]
-    with launched(stand_ins, 1, command, "--name", f"excused-{failing}") as job:
+    with restartable(stand_ins, 1, command, "--name", f"excused-{failing}") as job:
         assert job.hear() == "connected"
         other.kill(0, 1, 2)
         go.touch()
@@ -139,7 +139,7 @@ def test_a_job_is_restarted_if_its_ranks_gave_up_on_a_frozen_pool(start_pool, tm
             team.barrier()
     """
     stand_ins = start_pool(3)
-    with launched(stand_ins, 2, [*python(code), tmp_path / "go"], "--name", "frozen") as job:
+    with restartable(stand_ins, 2, [*python(code), tmp_path / "go"], "--name", "frozen") as job:
         pids = [int(job.hear()), int(job.hear())]
         stand_ins.signal(signal.SIGSTOP, 0, 1, 2)
         (tmp_path / "go").touch()

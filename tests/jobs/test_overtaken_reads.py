@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from jobs.launching import failure, launched, python
+from jobs.launching import failure, python, restartable
 from standins import StandIns
 
 JOB = """
@@ -39,11 +39,11 @@ def run_twice(stand_ins: StandIns, folder: Path, read: str) -> tuple[str, int, s
     mark = folder / "mark"
     command = python(JOB.format(read=textwrap.indent(read, "    "), mark=str(mark)))
     name = ["--name", secrets.token_hex(4)]
-    with launched(stand_ins, 2, command, *name) as job:
+    with restartable(stand_ins, 2, command, *name) as job:
         warnings = job.communicate(timeout=120)[1]
         assert job.returncode == 9, warnings
     mark.touch()
-    with launched(stand_ins, 2, command, *name) as job:
+    with restartable(stand_ins, 2, command, *name) as job:
         output, errors = job.communicate(timeout=120)
     return warnings, job.returncode, output, errors
 
@@ -85,7 +85,7 @@ def test_other_reads_are_repeated(stand_ins, pool, tmp_path, read, value):
     assert (status, output) == (0, f"first {value}\n"), errors
 
 
-def test_a_requeued_job_is_refused_a_read_from_before_it_joined(stand_ins, pool, monkeypatch):
+def test_a_restartable_job_is_refused_a_read_from_before_it_joined(stand_ins, pool, monkeypatch):
     pool.create("u", 1, "i8")
     code = """
         u = pool.open("u")
@@ -95,7 +95,6 @@ def test_a_requeued_job_is_refused_a_read_from_before_it_joined(stand_ins, pool,
             with step.transaction(u.update()) as (y,):
                 y += 1
     """
+    monkeypatch.setenv("SALTPAN_RESTARTABLE", "1")
     monkeypatch.setenv("SLURM_JOB_ID", str(secrets.randbits(31)))
-    assert "AssertionError" in failure(stand_ins.start(0, code))[1]
-    monkeypatch.setenv("SLURM_RESTART_COUNT", "1")
-    assert 'it reads the array "u"' in failure(stand_ins.start(0, code))[1]
+    assert "has not joined the team" in failure(stand_ins.start(0, code))[1]

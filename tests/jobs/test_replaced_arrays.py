@@ -3,8 +3,10 @@
 import os
 import sys
 
+import numpy as np
 import pytest
 
+from jobs.launching import report
 from jobs.restarting import trials
 
 JOB = """
@@ -27,7 +29,19 @@ def test_a_job_is_not_carried_on_over_restored_arrays(start_pool, tmp_path, sour
     pool.create("rod/u", 4)[:] = 100
     stand_ins.command("snapshot", "create", "nightly", "/")
     stand_ins.command("backup", "/", tmp_path / "nightly")
-    job = ["run", "--ranks", 1, "--name", "j", "--", sys.executable, "-c", JOB, tmp_path / "once"]
+    job = [
+        "run",
+        "--restartable",
+        "--ranks",
+        1,
+        "--name",
+        "j",
+        "--",
+        sys.executable,
+        "-c",
+        JOB,
+        tmp_path / "once",
+    ]
     assert stand_ins.command(*job, check=False).returncode == 3
     if source == "snapshot":
         stand_ins.command("restore", "--snapshot", "nightly")
@@ -38,21 +52,22 @@ def test_a_job_is_not_carried_on_over_restored_arrays(start_pool, tmp_path, sour
     assert ending == ((0, False, 130) if source == "control" else (1, True, 100))
 
 
-@pytest.mark.open_bug("OPR2")
-@pytest.mark.parametrize("record", ["old", "control"])
-def test_a_job_of_an_old_release_is_not_carried_on_in_a_new_array(
-    stand_ins, pool, tmp_path, record
-):
+def test_a_job_of_an_old_release_is_shown_but_not_carried_on(stand_ins, pool, tmp_path):
+    """OPR2. The record is as release 0.3 left it, after 20 steps of one rank."""
     pool.create("rod/u", 4)
-    name, program = "began-" + record, [sys.executable, "-c", JOB, tmp_path / "once"]
-    job = ["run", "--ranks", 1, "--name", name, "--", *program]
+    program = [sys.executable, "-c", JOB, tmp_path / "once"]
+    job = ["run", "--restartable", "--ranks", 1, "--name", "old", "--", *program]
     stand_ins.command(*job, check=False)
-    if record == "old":
-        # 0.3.0 did not note which arrays steps wrote. This is the length of the part that has them.
-        pool.open(f".jobs-{os.geteuid()}/{name}")[32:40] = 0
-    pool.delete("rod/u")
-    pool.create("rod/u", 4)
-    assert "has been restored" in stand_ins.command(*job, check=False).stderr
+    record = pool.open(f".jobs-{os.geteuid()}/old")
+    plan = {**record.attrs, "uses_steps": True}
+    del plan["is_restartable"]
+    pool.delete(record.name)
+    old = pool.create(record.name, 24 + 2 * (16 + 2**20), "u1", attrs=plan)
+    old[:24] = np.array([0, 20, 20], "<u8").view("u1")
+    assert report(stand_ins, "old")["steps"] == 20
+    assert stand_ins.command("job", "old", "--log").stdout == ""
+    assert "is not run again" in stand_ins.command(*job, check=False).stderr
+    assert pool.open("rod/u")[0] == 20
 
 
 RENEWING = """

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from history.network import isolating_command
-from jobs.launching import failure, launched, python, report, wait_until_gone
+from jobs.launching import failure, launched, python, report, restartable, wait_until_gone
 from standins import wait_until
 
 ANALYSIS = [sys.executable, Path(__file__).with_name("analysis.py")]
@@ -39,9 +39,9 @@ def until_step_1(job, ranks):
 
 def test_a_kill_at_every_point_changes_no_answer(start_pool, tmp_path):
     stand_ins = start_pool(5)
-    with launched(stand_ins, 4, [*ANALYSIS, "calm"]) as job:
+    with restartable(stand_ins, 4, [*ANALYSIS, "calm"]) as job:
         job.finish()
-    with launched(stand_ins, 4, [*ANALYSIS, "rough", tmp_path], "--name", "rough") as job:
+    with restartable(stand_ins, 4, [*ANALYSIS, "rough", tmp_path], "--name", "rough") as job:
         while job.poll() is None:
             # It fails if the next kill comes while it waits.
             stand_ins.command("up", check=False)
@@ -63,7 +63,7 @@ def test_a_kill_at_every_point_changes_no_answer(start_pool, tmp_path):
 
 def test_a_job_outlives_the_leader_and_the_node_of_rank_0(start_pool, tmp_path):
     stand_ins = start_pool(6)
-    with launched(stand_ins, 6, [*python(COUNTING), tmp_path / "go"], "--name", "two") as job:
+    with restartable(stand_ins, 6, [*python(COUNTING), tmp_path / "go"], "--name", "two") as job:
         _, pids = until_step_1(job, 6)
         dead = {0, stand_ins.leader() or 1}
         stand_ins.kill(*dead)
@@ -91,7 +91,7 @@ def test_a_node_that_is_back_soon_after_a_crash_gets_its_ranks_again(start_pool,
             time.sleep(0.05)
     """
     stand_ins = start_pool(4)
-    with launched(stand_ins, 4, [*python(code), tmp_path / "end"]) as job:
+    with restartable(stand_ins, 4, [*python(code), tmp_path / "end"]) as job:
         assert job.hear() == "4"
         killed = time.monotonic()
         stand_ins.kill(2 if stand_ins.leader() == 3 else 3)
@@ -106,7 +106,7 @@ def test_a_node_that_is_back_soon_after_a_crash_gets_its_ranks_again(start_pool,
 
 def test_a_frozen_node_is_lost_to_the_job(start_pool, tmp_path):
     stand_ins = start_pool(5)
-    with launched(stand_ins, 3, [*python(COUNTING), tmp_path / "go"]) as job:
+    with restartable(stand_ins, 3, [*python(COUNTING), tmp_path / "go"]) as job:
         until_step_1(job, 3)
         stand_ins.signal(signal.SIGSTOP, 0)
         nodes, _ = until_step_1(job, 3)
@@ -119,10 +119,10 @@ def test_a_frozen_node_is_lost_to_the_job(start_pool, tmp_path):
 
 def test_a_drain_waits_for_the_step_and_repeats_nothing(start_pool, tmp_path):
     stand_ins = start_pool(5)
-    with launched(stand_ins, 3, [*python(COUNTING), tmp_path / "go"], "--name", "moved") as job:
+    with restartable(stand_ins, 3, [*python(COUNTING), tmp_path / "go"], "--name", "moved") as job:
         until_step_1(job, 3)
         stand_ins.command("drain", 0, "--no-wait")
-        wait_until(lambda: _refuses_writes(stand_ins, 0), "node 0 to hear of its drain")
+        wait_until(lambda: refuses_writes(stand_ins, 0), "node 0 to hear of its drain")
         (tmp_path / "go").touch()
         lines = [job.hear().split()[:3] for _ in range(6)]
         assert job.finish() == ""
@@ -135,10 +135,10 @@ def test_a_drain_waits_for_the_step_and_repeats_nothing(start_pool, tmp_path):
 def test_a_drain_waits_for_a_job_that_a_restart_would_end(start_pool, tmp_path):
     stand_ins = start_pool(5)
     code = "\n    day = 0" + COUNTING.replace("y += 1", "day += team.rank; y += day")
-    with launched(stand_ins, 3, [*python(code), tmp_path / "go"], "--name", "stays") as job:
+    with restartable(stand_ins, 3, [*python(code), tmp_path / "go"], "--name", "stays") as job:
         until_step_1(job, 3)
         stand_ins.command("drain", 0, "--no-wait")
-        wait_until(lambda: _refuses_writes(stand_ins, 0), "node 0 to hear of its drain")
+        wait_until(lambda: refuses_writes(stand_ins, 0), "node 0 to hear of its drain")
         (tmp_path / "go").touch()
         errors = job.communicate(timeout=120)[1]
     assert (job.returncode, errors.count("because steps change `day`")) == (0, 1), errors
@@ -146,7 +146,7 @@ def test_a_drain_waits_for_a_job_that_a_restart_would_end(start_pool, tmp_path):
     assert report(stand_ins, "stays")["restarts"] == 0
 
 
-def _refuses_writes(stand_ins, node):
+def refuses_writes(stand_ins, node):
     code = "saltpan.team(); pool.create('probe', 1)[0] = 1"
     return "drain" in failure(stand_ins.start(node, code))[1]
 
@@ -176,11 +176,11 @@ def test_paused_ranks_commit_nothing_once_the_job_has_gone_on(stand_ins, pool, t
     """
     second, wake, verdict = (tmp_path / name for name in ("second", "wake", "verdict"))
     command, name = [*python(code), second, wake, verdict], ["--name", "paused"]
-    with launched(stand_ins, 1, command, *name) as paused:
+    with restartable(stand_ins, 1, command, *name) as paused:
         rank = int(paused.hear())
         os.kill(paused.pid, signal.SIGSTOP)
         second.touch()
-        with launched(stand_ins, 1, command, *name) as job:
+        with restartable(stand_ins, 1, command, *name) as job:
             job.finish()
         wake.touch()
         wait_until_gone([rank])
@@ -192,23 +192,23 @@ def test_paused_ranks_commit_nothing_once_the_job_has_gone_on(stand_ins, pool, t
 
 def test_a_paused_launchers_locks_do_not_hold_up_the_next(stand_ins, pool, tmp_path):
     command, name = [*python(COUNTING), tmp_path / "go"], ["--name", "locked"]
-    with launched(stand_ins, 2, command, *name) as paused:
+    with restartable(stand_ins, 2, command, *name) as paused:
         _, pids = until_step_1(paused, 2)
         for pid in paused.pid, *pids:
             os.kill(pid, signal.SIGSTOP)
         (tmp_path / "go").touch()
-        with launched(stand_ins, 2, command, *name) as job:
+        with restartable(stand_ins, 2, command, *name) as job:
             job.finish()
     wait_until_gone(pids)
     assert pool.open("counts")[:].tolist() == [4, 4]
 
 
-def test_restarts_are_bounded_and_a_job_without_steps_has_none(start_pool, tmp_path):
+def test_restarts_are_bounded_and_a_job_without_the_flag_has_none(start_pool, tmp_path):
     stand_ins = start_pool(4)
     bounded = [*python(COUNTING), tmp_path / "never"]
     plain = python("print('started')\nwhile True: team.barrier(); time.sleep(0.05)")
     with (
-        launched(stand_ins, 2, bounded, "--max-restarts", 0) as with_steps,
+        restartable(stand_ins, 2, bounded, "--max-restarts", 0) as with_steps,
         launched(stand_ins, 2, plain) as without,
     ):
         until_step_1(with_steps, 2)
@@ -217,14 +217,14 @@ def test_restarts_are_bounded_and_a_job_without_steps_has_none(start_pool, tmp_p
         assert "node 1 was lost, and --max-restarts is 0" in failure(with_steps)[1]
         assert failure(without) == (
             1,
-            "saltpan: node 1 was lost, and a job that has begun no step is not restarted",
+            "saltpan: node 1 was lost, and the job was started without --restartable",
         )
 
 
-def test_a_job_that_is_said_to_use_steps_is_restarted_before_its_first(start_pool, tmp_path):
+def test_a_restartable_job_is_restarted_before_its_first_step(start_pool, tmp_path):
     stand_ins = start_pool(4)
     code = "\n    print('started'); wait_for(sys.argv[1]); team.barrier()" + COUNTING
-    with launched(stand_ins, 2, [*python(code), tmp_path / "go"], "--uses-steps") as job:
+    with restartable(stand_ins, 2, [*python(code), tmp_path / "go"]) as job:
         assert [job.hear(), job.hear()] == ["started"] * 2
         stand_ins.kill(1)
         assert [job.hear(), job.hear()] == ["started"] * 2

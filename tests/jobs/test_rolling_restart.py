@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from jobs.launching import as_by_srun, failure, launched, python, report
+from jobs.launching import as_by_srun, failure, python, report, restartable
 from standins import wait_until
 
 NODES = 5
@@ -38,7 +38,7 @@ def test_a_rolling_restart_repeats_no_step(start_pool, tmp_path):
                 step.finish()
     """
     stand_ins = start_pool(NODES)
-    with launched(stand_ins, 6, [*python(code), tmp_path / "end"], "--name", "rolled") as job:
+    with restartable(stand_ins, 6, [*python(code), tmp_path / "end"], "--name", "rolled") as job:
         job.hear()
         slow = restart_in_turn(stand_ins)
         (tmp_path / "end").touch()

@@ -2,7 +2,7 @@
 
 import pytest
 
-from jobs.launching import launched, python
+from jobs.launching import python, restartable
 
 _PROGRAM = """
     import resource
@@ -24,7 +24,7 @@ _PROGRAM = """
 
 @pytest.mark.parametrize("case", ["writable", "control"])
 def test_steps_that_use_a_row_do_not_sweep_the_array(stand_ins, case):
-    with launched(stand_ins, 1, [*python(_PROGRAM), case]) as job:
+    with restartable(stand_ins, 1, [*python(_PROGRAM), case]) as job:
         sweeps = float(job.finish())
     print(sweeps)
     assert sweeps < 4

@@ -147,6 +147,7 @@ def test_a_requeued_job_carries_on_each_of_its_runs(stand_ins, pool, unprivilege
     runs = [("first", 0, 0), ("second", 0, 1), ("first", 1, 1), ("second", 1, 0)]
     for step, (name, requeues, status) in enumerate(runs):
         slurm = {"SLURM_JOB_ID": job, "SLURM_STEP_ID": step, "SLURM_RESTART_COUNT": requeues}
+        slurm["SALTPAN_RESTARTABLE"] = 1
         ranks = as_by_srun(stand_ins, [0, 1], code, uid=unprivileged, SALTPAN_JOB=name, **slurm)
         assert [failure(rank)[0] for rank in ranks] == [status] * 2
     np.testing.assert_array_equal(pool.open("a")[:], [2, 2, 6, 6, 12, 12] * 2)
@@ -164,6 +165,7 @@ def test_a_requeued_script_never_gets_another_runs_steps(stand_ins, earlier):
 
     def run(step: int, requeues: int, status: int) -> tuple[int, str]:
         slurm = {"SLURM_JOB_ID": job, "SLURM_STEP_ID": step, "SLURM_RESTART_COUNT": requeues}
+        slurm["SALTPAN_RESTARTABLE"] = 1
         return failure(*as_by_srun(stand_ins, [0], code, STATUS=status, **slurm))
 
     assert [run(step, 0, status)[0] for step, status in enumerate(earlier)] == earlier

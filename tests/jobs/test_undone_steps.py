@@ -25,7 +25,7 @@ for step in team.steps(5):
     with step.transaction(u.update()) as (x,):
         x += 1
 """
-RUN = ["run", "--name", "spinup", "--ranks", "1", "--", sys.executable, "-c", JOB]
+RUN = ["run", "--restartable", "--name", "spinup", "--ranks", "1", "--", sys.executable, "-c", JOB]
 
 
 def rebuilt_with_a_step_in_doubt(start_pool):

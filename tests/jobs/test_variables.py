@@ -4,7 +4,7 @@ import textwrap
 
 import pytest
 
-from jobs.restarting import trials
+from jobs.restarting import JOB_STARTS, trials
 
 
 def loop(before: str, body: str, after: str, head: str = "step in team.steps(3)") -> str:
@@ -23,13 +23,16 @@ SWEEP = "with step.transaction(u.read(), v.write()) as (x, y):\n    y[:] = x + 1
 GROW = "with step.transaction(u.update()) as (y,):\n    y += 1\n"
 THING = "class Thing:\n    count = 0\n    def __init__(self): self.sums = np.zeros(2)\n"
 ALIAS = "total = team.state['total'] = np.zeros(2)\n"
-OPENED = """import xarray
-xarray.Dataset({"v": ("time", [1.0])}, {"time": np.zeros(1, "M8[ns]")}).to_netcdf("given.nc")
+OPENED = f"""import xarray
+xarray.Dataset(dict(v=("time", [1.0])), dict(time=np.zeros(1, "M8[ns]"))).to_netcdf("given.nc")
+{JOB_STARTS}import xarray
 given = xarray.open_dataset("given.nc")"""
 JOIN = "if step.number: {a}[0] += 1\nelse: {b} = {a}"
 FILES = """import netCDF4
 for n in range(4):
     with netCDF4.Dataset(f"{n}.nc", "w") as nc: nc.n = 2**n
+# The job starts.
+import netCDF4
 """
 YEARS = (
     ALIAS
@@ -290,62 +293,9 @@ REFUSED = {
             "n",
         ),
     ),
-    "netCDF output": (
-        "out.nc",
-        loop(
-            "import netCDF4; nc = netCDF4.Dataset('out.nc', 'w'); nc.createDimension('t', 3)\n"
-            "v = nc.createVariable('v', 'f8', 't')",
-            "v[step.number] = 1",
-            "v[:]",
-        ),
-    ),
     "Zarr in memory": (
         "`z`",
         loop("import zarr; z = zarr.zeros(3)", "z[step.number] = 1", "z[:]"),
-    ),
-    "Zarr made anew": (
-        "out.zarr",
-        loop(
-            "import zarr; z = zarr.open('out.zarr', mode='w', shape=3)",
-            "z[step.number] = 1",
-            "z[:]",
-        ),
-    ),
-    "file made anew": (
-        "rows",
-        loop(
-            "with open('rows', 'w') as f: f.write('head')",
-            "with open('rows', 'a') as f: f.write('row')",
-            "open('rows').read()",
-        ),
-    ),
-    "files removed one by one": (
-        "day",
-        loop(
-            "import glob\nfor f in glob.glob(home + 'day*'): os.remove(f)",
-            "np.save(f'{home}day{step.number}', 1)",
-            "len(glob.glob(home + 'day*'))",
-        ),
-    ),
-    "folder that others fill": (
-        "/day",
-        loop(
-            "import shutil; shutil.rmtree(home, True); os.mkdir(home)",
-            "os.system(f'touch {home}/day{step.number}')",
-            "len(os.listdir(home))",
-        ),
-    ),
-    "file moved aside": (
-        "/job",
-        loop(
-            "if os.path.exists(home): os.replace(home, 'old')",
-            "with open(home, 'a') as f: f.write('row')",
-            "open(home).read()",
-        ),
-    ),
-    "file loaded and saved": (
-        "n.npy",
-        loop("np.save('n', 0)", "np.save('n', np.load('n.npy') + 1)", "np.load('n.npy')"),
     ),
     "own marker": (
         "if it is there",
@@ -458,9 +408,10 @@ CARRIED_ON = {
     "all declared": adding("team.declare_restartable(); calls = []", "calls.append(1)", "1"),
     "constants": adding(
         "import logging, pathlib, re, threading\n"
+        "with team.repeatable(): log = open('log', 'a')\n"
         "c = [logging.getLogger(), pathlib.Path('a'), re.compile('a'), threading.Lock(),"
         " {'a', 'b'}, np.ma.masked_less([1.0, 2], 2), np.datetime64(1, 's'),"
-        " open('log', 'a'), np.add]",
+        " log, np.add]",
         "print(c, str(c[1]), c[5].filled(), file=c[7])",
         "1",
     ),
@@ -565,23 +516,16 @@ CARRIED_ON = {
     "netCDF inputs with no path": adding(
         "import netCDF4\nwith netCDF4.Dataset('f.nc', 'w', format='NETCDF3_CLASSIC') as d:\n"
         " d.createDimension('t'); d.createVariable('v', 'f8', 't')[:] = [1]\n"
+        f"{JOB_STARTS}import netCDF4\n"
         "given = [netCDF4.MFDataset(['f.nc']), netCDF4.Dataset('f.nc'),"
         " netCDF4.Dataset('m', memory=open('f.nc', 'rb').read())]; os.chdir('/')",
         "",
         "sum(it['v'][0] for it in given)",
     ),
-    "temporary folders": """
-        import tempfile
-        for year in range(2):
-            with tempfile.TemporaryDirectory(dir=".") as folder:
-                for step in team.steps(2):
-                    moment()
-                    np.save(folder + "/a", 1)
-        result(1)
-        """,
     "status and settings": """
         for year in range(2):
-            np.save("settings", year), np.save("status", 0)
+            with team.repeatable():
+                np.save("settings", year), np.save("status", 0)
             for step in team.steps(2):
                 moment()
                 np.save("status", np.load("settings.npy"))
@@ -713,8 +657,6 @@ def test_a_file_that_is_edited_before_a_restart_gives_no_mixed_answer(stand_ins,
     edit = (
         f"requeues = int(os.environ['SLURM_RESTART_COUNT']); os.system(f'echo {{{saved}}} >rate')"
     )
-    assert (
-        trials(stand_ins, adding(f"{edit}\nrate = np.loadtxt('rate')", "", "rate"))[0].refusals()
-        == []
-        or saved != "1"
-    )
+    program = adding(f"{edit}\n{JOB_STARTS}rate = np.loadtxt('rate')", "", "rate")
+    [trial] = trials(stand_ins, program)
+    assert trial.refusals() == [] or saved != "1"

@@ -22,6 +22,7 @@ int main(int argc, char **argv) {
     EXPECT(all[0] == 0 && all[1] == 1 && all[2] == 2 && word == 20 && most[0] == 2 && most[1] == 0);
     EXPECT(saltpan_allreduce(team, most, 2, "c8", SALTPAN_MAX) == SALTPAN_BAD_VALUE);
     EXPECT(saltpan_broadcast(team, &word, sizeof word, 3) == SALTPAN_BAD_VALUE);
+    EXPECT(saltpan_step_log(team, "no step") == SALTPAN_BAD_VALUE);
     EXPECT(saltpan_finish(team) == SALTPAN_BAD_VALUE && saltpan_barrier(NULL) == SALTPAN_BAD_VALUE);
 
     saltpan_array *sums;
@@ -45,6 +46,7 @@ int main(int argc, char **argv) {
         OK(saltpan_end(txn));
         OK(saltpan_set_state(team, "total", &total, sizeof total));
         if (step == 2 && rank == 1 && argc > 1 && access(argv[1], F_OK) != 0) return 9;
+        OK(saltpan_step_log(team, "a step"));
         if (step == 3) OK(saltpan_finish(team));
     }
     EXPECT(saltpan_begin(pool, &own, 1, NULL, &txn) == SALTPAN_NOT_REPEATABLE);

@@ -67,12 +67,17 @@ class Slurm:
         return found[1].strip() if found else ""
 
     def submit(self, machines: int, *program: object) -> str:
+        """A program with no team, which may be requeued."""
         options = ["--parsable", f"--nodes={machines}", "--output=%j.out"]
+        options.append("--export=ALL,SALTPAN_REPEATABLE=1")
         return self.run("sbatch", *options, DEPLOY / "job.sbatch", *program).strip()
 
     def output(self, job: str) -> str:
         path = self.dir / f"{job}.out"
         return path.read_text() if path.exists() else ""
+
+
+RESTARTABLE_TEAM = "--export=ALL,SALTPAN_RESTARTABLE=1", DEPLOY / "team.sbatch"
 
 
 @contextlib.contextmanager

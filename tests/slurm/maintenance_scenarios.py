@@ -53,7 +53,7 @@ def ending(slurm: Slurm, job: str) -> str:
 
 @pytest.mark.parametrize("node", [0, 1], ids=["trigger", "control"])
 def test_first_machine(stand_ins: StandIns, slurm: Slurm, node: int) -> None:
-    options = "--parsable", "--nodes=3", "--output=%j.out", cluster.DEPLOY / "team.sbatch"
+    options = "--parsable", "--nodes=3", "--output=%j.out", *cluster.RESTARTABLE_TEAM
     job = slurm.run("sbatch", *options, 3, *python(COUNTING)).strip()
     wait_until((slurm.dir / "reached").exists, "the third step")
     stand_ins.kill(node)
@@ -76,7 +76,7 @@ def test_last_machine(stand_ins: StandIns, slurm: Slurm, case: str) -> None:
             if Path("go").exists():
                 step.finish()
     """
-    options = "--parsable", "--nodes=1", "--output=%j.out", cluster.DEPLOY / "team.sbatch"
+    options = "--parsable", "--nodes=1", "--output=%j.out", *cluster.RESTARTABLE_TEAM
     job = slurm.run("sbatch", *options, 3, *python(code), case).strip()
     u = stand_ins.connect(4).open("u")
     wait_until(lambda: u[0] > 1, "two steps")

@@ -35,7 +35,7 @@ def slurm(stand_ins):
 
 
 def submit(slurm, name, code=COUNTING):
-    options = "--parsable", "--nodes=4", "--output=%j.out", cluster.DEPLOY / "team.sbatch"
+    options = "--parsable", "--nodes=4", "--output=%j.out", *cluster.RESTARTABLE_TEAM
     return slurm.run("sbatch", *options, 4, *python(code), name).strip()
 
 
@@ -112,3 +112,12 @@ def test_a_requeued_job_carries_on(stand_ins, slurm):
     (slurm.dir / "requeued").touch()
     wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to finish")
     assert stand_ins.connect().open("requeued")[:].tolist() == [16] * 4
+
+
+def test_a_job_without_the_flag_is_not_requeued(slurm):
+    options = "--parsable", "--nodes=4", "--output=%j.out", cluster.DEPLOY / "team.sbatch"
+    job = slurm.run("sbatch", *options, 4, *python(COUNTING), "plain").strip()
+    waiting(slurm, job, 1)
+    assert slurm.show("job", job, "Requeue") == "0"
+    (slurm.dir / "plain").touch()
+    wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to finish")

@@ -342,6 +342,13 @@ module saltpan_c
       type(c_ptr), value :: team
     end function
 
+    integer(c_int) function c_step_log(team, text) &
+        bind(c, name="saltpan_step_log")
+      import
+      type(c_ptr), value :: team
+      character(kind=c_char), intent(in) :: text(*)
+    end function
+
     integer(c_int) function c_finish(team) &
         bind(c, name="saltpan_finish")
       import

@@ -15,7 +15,7 @@
     call check(c_barrier(team%handle), stat)
   end subroutine
 
-  ! Lets the job be carried on from a committed step. saltpan.h says what this promises.
+  ! A restartable job must call this. saltpan.h says what this promises.
   subroutine saltpan_declare_restartable(team, stat)
     type(saltpan_team), intent(in) :: team
     integer, intent(out), optional :: stat
@@ -53,6 +53,14 @@
     character(saltpan_id_length) :: id
     id = from_c(c_step_id(team%handle))
   end function
+
+  ! Adds a line, without its trailing blanks, to the job's log. It is committed with the step.
+  subroutine saltpan_step_log(team, text, stat)
+    type(saltpan_team), intent(in) :: team
+    character(*), intent(in) :: text
+    integer, intent(out), optional :: stat
+    call check(c_step_log(team%handle, to_c(text)), stat)
+  end subroutine
 
   subroutine saltpan_finish(team, stat)
     type(saltpan_team), intent(in) :: team

@@ -312,8 +312,8 @@ saltpan_status saltpan_allgather(saltpan_team *team, const void *own, size_t byt
  *   - all that a step passes to later code is in arrays or in the state, and in no other variable;
  *   - the program enters the same loops each time;
  *   - nothing that matters follows saltpan_finish in a loop's body.
- * Call it before the first loop. Without it a drain waits for the job, and after a crash
- * saltpan_steps is SALTPAN_NOT_REPEATABLE. */
+ * Call it before the first loop. It restarts nothing by itself. In a job that was started with
+ * `saltpan run --restartable`, saltpan_steps is SALTPAN_NOT_REPEATABLE without it. */
 saltpan_status saltpan_declare_restartable(saltpan_team *team);
 
 /* Enters a loop of `count` steps, or of one. It begins at the first that the job has not committed:
@@ -337,6 +337,10 @@ saltpan_status saltpan_next_step(saltpan_team *team, int64_t *number);
 /* The id of the open step's batch, for saltpan_begin_part. Valid until the next step. */
 const char *saltpan_step_id(const saltpan_team *team);
 
+/* Adds a line of UTF-8 to the job's log. It is committed with the open step, exactly once, and
+ * `saltpan job NAME --log` prints it. */
+saltpan_status saltpan_step_log(saltpan_team *team, const char *text);
+
 /* Commits the open step, and ends its loop for good. One rank's call ends it for all. */
 saltpan_status saltpan_finish(saltpan_team *team);
 
@@ -349,7 +353,8 @@ saltpan_status saltpan_get_state(saltpan_team *team, const char *key, void *data
 
 /* Between these, changes need be no part of a step. They must do no harm if they are made twice.
  * After a restart, reads may see what later steps have changed; other such reads outside the steps,
- * of arrays, shapes or state, are SALTPAN_NOT_REPEATABLE. */
+ * of arrays, shapes or state, are SALTPAN_NOT_REPEATABLE. A file that is opened between them may stay
+ * open across steps. `team` may be NULL, as in a process that has not joined one. */
 void saltpan_begin_repeatable(saltpan_team *team);
 void saltpan_end_repeatable(saltpan_team *team);
 

@@ -211,6 +211,12 @@ extern "C" fn saltpan_step_id(_team: Option<&Team>) -> *const c_char {
 }
 
 #[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_step_log(team: Option<&Team>, line: *const c_char) -> c_int {
+    // SAFETY: the header's contract.
+    status(|| required(team, "team")?.log(unsafe { text(line, "text") }?))
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn saltpan_finish(team: Option<&Team>) -> c_int {
     status(|| required(team, "team")?.finish())
 }

@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
+use saltpan_client::team;
 use saltpan_client::trust::is_installed_with;
-use saltpan_proto::preload::{FILE_LOG_VARIABLE, MPI_SETTINGS};
+use saltpan_proto::preload::MPI_SETTINGS;
 
 use crate::package;
 
@@ -35,6 +36,8 @@ fn installed() -> Option<PathBuf> {
 /// Becomes `command`, with the library after any that are preloaded already.
 pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()> {
     let (program, args) = command.split_first().context("name a program to run")?;
+    team::check_requeue()?;
+    team::follow_files();
     let mut command = Command::new(program);
     set_environment(command.args(args), environment);
     if let Some(library) = library() {
@@ -49,7 +52,7 @@ pub fn exec(command: &[OsString], environment: &[(&str, OsString)]) -> Result<()
             list.push(if list.is_empty() { "" } else { ":" });
             list.push(library);
         }
-        command.env("LD_PRELOAD", list).env(&*FILE_LOG_VARIABLE.to_string_lossy(), "none");
+        command.env("LD_PRELOAD", list);
         command.envs(MPI_SETTINGS.into_iter().filter(|(name, _)| std::env::var_os(name).is_none()));
     }
     bail!("cannot run {program:?}: {}; check its name and PATH", command.exec())

@@ -8,7 +8,7 @@
 //!
 //! The library is in every process that a job starts, shells and compilers included. It does nothing
 //! until the client library, in the same process, tells it of `spans` or starts it spilling,
-//! unless the process is a rank's child.
+//! unless the process belongs to a restartable job.
 
 mod advice;
 mod aio;
@@ -37,7 +37,7 @@ mod writeback;
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_8")]
+#[unsafe(export_name = "saltpan_preload_9")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,

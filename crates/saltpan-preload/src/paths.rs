@@ -8,7 +8,7 @@ use std::ffi::c_void;
 
 use saltpan_proto::preload::FileUse;
 
-use crate::file_log::{logged, logged_cut, logged_stream, of_flags, of_mode};
+use crate::file_log::{logged, logged_stream, of_flags, of_mode};
 use crate::next::interpose;
 use crate::spans;
 
@@ -65,7 +65,7 @@ pub unsafe fn moving(
 ) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
-        using(FileUse::Remove, old_dir, old, |old| {
+        using(FileUse::Move, old_dir, old, |old| {
             using(FileUse::Anew, new_dir, new, |new| call(old, new))
         })
     }
@@ -92,10 +92,7 @@ interpose! {
         using(FileUse::Remove, HERE, path, |path| next(path))
     }
     ["truncate", "truncate64"] next(path: usize, len: usize) -> usize {
-        using(if len == 0 { FileUse::Anew } else { FileUse::Cut }, HERE, path, |path| next(path, len))
-    }
-    ["ftruncate", "ftruncate64"] next(file: usize, len: usize) -> usize {
-        logged_cut(file, len, || next(file, len))
+        using(if len == 0 { FileUse::Anew } else { FileUse::Write }, HERE, path, |path| next(path, len))
     }
     ["openat", "openat64", "__openat_2", "__openat64_2"]
     next(dir: usize, path: usize, flags: usize, d: usize) -> usize {

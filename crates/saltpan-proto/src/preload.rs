@@ -3,9 +3,10 @@
 //! They are built apart, and meet in a process when the client looks up [`SYMBOL`].
 
 use std::ffi::{CStr, c_void};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_8";
+pub const SYMBOL: &CStr = c"saltpan_preload_9";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -67,37 +68,73 @@ pub struct Interface {
         extern "C" fn(before: ForkHandler, in_parent: ForkHandler, in_child: ForkHandler) -> bool,
     /// Says that the kernel will not report pages that the program drops.
     pub wrap_advice: extern "C" fn(),
-    /// Starts this process's log of [`FileUse`]s, unless it has one. Gives its descriptor, or -1.
-    pub start_file_log: extern "C" fn() -> std::ffi::c_int,
+    /// Logs this process's [`FileUse`]s from now on, to the log that [`FILE_LOG_VARIABLE`] names.
+    pub start_file_log: extern "C" fn(),
 }
 
-/// Tells a rank's children where its log is. `saltpan exec` sets it to `none`, for the rank to replace.
-pub const FILE_LOG_VARIABLE: &CStr = c"SALTPAN_FILE_LOG";
+/// Tells a rank's processes where its log is: `PID:DESCRIPTOR:INODE:ALLOCATION`.
+pub const FILE_LOG_VARIABLE: &str = "SALTPAN_FILE_LOG";
+/// If it is `1`, all that a process and its children do may be repeated.
+pub const REPEATABLE_VARIABLE: &str = "SALTPAN_REPEATABLE";
+
+/// The id of the scheduler's job that this process is in, or `none`. `sbatch` passes all variables on
+/// to the job that it submits, so those that belong to one job name it.
+pub fn allocation() -> String {
+    let set = |name| std::env::var(name).ok().filter(|it| !it.is_empty());
+    set("SLURM_JOB_ID").or_else(|| set("PBS_JOBID")).unwrap_or_else(|| "none".into())
+}
+
+/// The three numbers of [`FILE_LOG_VARIABLE`], unless it is another job's.
+pub fn inherited_file_log() -> Option<[u64; 3]> {
+    let value = std::env::var(FILE_LOG_VARIABLE).ok()?;
+    let mut fields = value.splitn(4, ':');
+    let mut number = || fields.next()?.parse().ok();
+    let numbers = [number()?, number()?, number()?];
+    (fields.next()? == allocation()).then_some(numbers)
+}
+
+/// The start of a rank's log, which all its processes see.
+#[derive(Default)]
+#[repr(C)]
+pub struct Shown {
+    /// A digest of the open step's batch.
+    pub step: AtomicU64,
+    /// While a restart repeats the code before its committed steps: when it began, in nanoseconds since
+    /// 1970. An older file may hold those steps' output, and cannot be cleared. Zero otherwise.
+    pub replays_since_ns: AtomicI64,
+    /// How many repeatable blocks are open, in any of the processes.
+    pub open_blocks: AtomicU32,
+    /// The process that has joined the team, if one has.
+    pub pid: AtomicU32,
+    /// Whether that process is in a repeatable block.
+    pub is_repeatable: AtomicBool,
+}
+
+/// One of these is set in a process that `mpiexec`, or `srun` with MPI, has started.
+pub const MPI_RANK_VARIABLES: [&str; 3] = ["PMI_RANK", "PMIX_RANK", "OMPI_COMM_WORLD_RANK"];
 
 /// What a call has done to a file.
 ///
-/// A record of the log has this number, the file's size and time in nanoseconds
-/// before the call, and its absolute path. Spaces part them, and a zero byte ends it.
+/// A record of the log has this number; the process's id, or 0 under [`REPEATABLE_VARIABLE`]; the
+/// file's size and time in nanoseconds before the call; and its absolute path. Spaces part them, and a
+/// zero byte ends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileUse {
     /// Opened it only to read.
     Read,
-    /// Opened it to write, and kept its contents.
+    /// Opened it to write, and kept its contents if it had any.
     Write,
-    /// Made it, emptied it, or put another in its place.
+    /// Emptied it, or would have if it had been there; or put another in its place.
     Anew,
-    /// Removed it, or moved it away. It may be a folder.
+    /// Removed it, or would have if it had been there.
     Remove,
-    /// Cut it off: by name, or at its start or its present position.
-    Cut,
-    /// Made it, by a call that would have failed if it had been there.
-    Make,
+    /// Moved it away. It may be a folder.
+    Move,
 }
 
 impl FileUse {
     /// In the order of their numbers.
-    pub const ALL: [Self; 6] =
-        [Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Cut, Self::Make];
+    pub const ALL: [Self; 5] = [Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Move];
 }
 
 /// Whether a path is where the system, Python or MPI keep their own files, and no job its data.
@@ -118,6 +155,7 @@ pub fn is_of_the_system(path: &[u8]) -> bool {
     FOLDERS.iter().any(|it| path.starts_with(it.as_bytes()))
         || path.ends_with(b".py")
         || path.starts_with(b"/memfd:")
+        || path.strip_prefix(b"/dev/shm/").is_some_and(|name| !name.contains(&b'/'))
         || names.next().is_some_and(is_named)
         || names.any(|folder| is_named(folder) || is_hidden(folder))
 }

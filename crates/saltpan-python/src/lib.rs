@@ -79,7 +79,8 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(team::note_key_change, module)?)?;
     module.add_function(wrap_pyfunction!(team::set_pinned, module)?)?;
     module.add_function(wrap_pyfunction!(team::file_events, module)?)?;
-    module.add_function(wrap_pyfunction!(team::file_log_variable, module)?)?;
+    module.add_function(wrap_pyfunction!(team::follow_files, module)?)?;
+    module.add_function(wrap_pyfunction!(team::admit_read, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_pin, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_input, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_own_input, module)?)?;

@@ -92,6 +92,10 @@ impl Team {
         waiting(py, || self.0.begin_loop(connection.map(|it| &it.pool), count, place))
     }
 
+    fn log(&self, py: Python<'_>, text: &str) -> PyResult<()> {
+        finishing(py, || self.0.log(text))
+    }
+
     fn may_be_restarted(&self, py: Python<'_>) -> PyResult<bool> {
         finishing(py, || self.0.may_be_restarted())
     }
@@ -223,18 +227,23 @@ type FileEvent = (String, std::ffi::OsString, (u64, i64), bool);
 /// The files that the process and its children have used since the last call.
 #[pyfunction]
 pub fn file_events() -> Vec<FileEvent> {
-    team::follow_files();
     let fields = |it: team::FileEvent| {
         (format!("{:?}", it.kind), it.path.into(), it.before, it.is_repeatable)
     };
     team::take_file_events().into_iter().map(fields).collect()
 }
 
-/// The name and value of the variable that leads child processes to the log of those.
+/// Starts the log of those. Gives the variables that child processes need.
 #[pyfunction]
-pub fn file_log_variable() -> Option<(&'static str, String)> {
-    let name = saltpan_proto::preload::FILE_LOG_VARIABLE.to_str().ok()?;
-    Some((name, std::env::var(name).ok()?))
+pub fn follow_files() -> Vec<(&'static str, String)> {
+    team::follow_files();
+    team::passed_on()
+}
+
+/// The program reads the newest of something that it may not in a worker, outside the steps.
+#[pyfunction]
+pub fn admit_read(py: Python<'_>, what: &str) -> PyResult<()> {
+    finishing(py, || team::admit_read(what))
 }
 
 /// A hash of contiguous bytes, which is the same in every process.

@@ -24,7 +24,8 @@ _of_folders: dict[str, list[str]] = {}
 def note_names(prefix: str, names: Iterable[str]) -> None:
     """The calling method gives these names of the pool."""
     if prefix.strip("/") and _is_watched(sys._getframe(1).f_back):
-        _note(f"the {sys._getframe(1).f_code.co_name} of {prefix!a}", names)
+        _native.admit_read(what := f"the {sys._getframe(1).f_code.co_name} of {prefix!a}")
+        _note(what, names)
 
 
 def note_event(event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:

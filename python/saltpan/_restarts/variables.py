@@ -86,9 +86,7 @@ class Variables:
         """`extras` has the attributes that the program gives its team."""
         self.transient: set[str] = set()
         self._native, self._state, self._extras = native, state, extras
-        self._cleared: set[str] = set()
-        """The files that the program has emptied or removed outside its steps."""
-        self._stretch = files.Stretch({}, {})
+        self._stretch = files.Stretch({})
         self._reach_at_exit: Reach | None = None
         self._record, self._loops = _Record(), 0
         self._resumes_at: int | None = None
@@ -120,7 +118,6 @@ class Variables:
         """The program has reached a loop, whose committed state has yet to be restored."""
         self._loops += 1
         self._stretch = stretch
-        self._cleared.update(stretch.cleared)
         self._at_entry, before = {}, self._at_entry
         self._at_entry = now = self._look(stack)
         self._born = {key for key in self._born if self._at_exit.get(key) in (now.get(key), None)}
@@ -191,10 +188,6 @@ class Variables:
         stack.hidden(is_asking=finish is None)
         record, before, now = self._record, self._at_entry, self._look(stack)
         now |= self._sharing(stack)
-        record.history.commit()
-        if path := next(record.history.lost(self._cleared), None):
-            self._is_lost_for_good = True
-            self._warn(_lost_output(path))
         if finish is not None and "finish" not in self.transient:
             assigned = stack.rest_of_step(finish)
             now |= {key: _UNSEEN for key in assigned or () if not self._is_transient(key)}
@@ -261,10 +254,7 @@ class Variables:
             yield key, labels
 
     def _check_files(self) -> None:
-        history, loop = self._record.history, (self._loops, self._stretch)
-        for path in (*history.lost(self._cleared), *history.destroyed(*loop)):
-            self._native.refuse_restart(_refusal(_lost_output(path)))
-        for path in history.come_or_gone(*loop):
+        for path in self._record.history.come_or_gone(self._loops, self._stretch):
             problem = (
                 f"it reads the file {path!a} outside its steps if it is there, and that has "
                 "changed since; read it in `team.once()`, or inside `team.repeatable()`"
@@ -458,13 +448,6 @@ def _describe(keys: list[Key], now: dict[Key, _Sight]) -> str:
         f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, make "
         f"an output file in `team.once()` and open it in each step, or {way} if no step passes "
         "anything on in it"
-    )
-
-
-def _lost_output(path: str) -> str:
-    return (
-        f"its steps write {path!a}, which it empties or removes outside them; do that in "
-        "`team.once()`, or inside `team.repeatable()` if the file may start afresh"
     )
 
 

@@ -79,7 +79,7 @@ class Queue:
         command += [str(user), str(number)]
         variables = {}
         if self._kind in TEAM_KINDS:
-            command = [COMMAND, "run", f"--ranks={plan.ranks}", "--uses-steps", "--", *command]
+            command = [COMMAND, "run", f"--ranks={plan.ranks}", "--restartable", "--", *command]
             nodes = sorted({*self._allocation(), self._node})
             variables = {
                 "SLURM_JOB_ID": f"day-{plan.id}-{user}-{number}",

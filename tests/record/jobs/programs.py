@@ -34,7 +34,8 @@ def rank(dir: Path, name: str, most_steps: int) -> None:
     """
     born, pid = now(), os.getpid()
     pool, team = saltpan.connect(), saltpan.team()
-    log = Log(dir, f"{name}-{team.rank}")
+    with team.repeatable():
+        log = Log(dir, f"{name}-{team.rank}")
     who = {"job": name, "rank": team.rank, "pid": pid, "node": pool.node, "born": born}
     bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
     field, slabs, tiles = (

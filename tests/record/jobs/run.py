@@ -48,7 +48,16 @@ class Job:
 
     def launch(self, name: str = DISTURBED, steps: int = 10**6) -> None:
         cluster = self.cluster
-        words = [cluster.command, "run", "--ranks", self.ranks, "--name", name, "--"]
+        words = [
+            cluster.command,
+            "run",
+            "--restartable",
+            "--ranks",
+            self.ranks,
+            "--name",
+            name,
+            "--",
+        ]
         words += [*PROGRAM, "rank", cluster.dir, name, steps]
         slurm = {"SLURM_JOB_ID": 1, "SLURM_STEP_ID": next(self.runs)}
         slurm |= {"SLURM_NTASKS": len(cluster.nodes)}

@@ -37,6 +37,9 @@ pub struct JobArgs {
     /// Fail, with the job's own exit status, unless `saltpan run` has finished it; with 75 if the pool does not answer
     #[arg(long, requires = "job")]
     check: bool,
+    /// Print only the lines that its committed steps have logged
+    #[arg(long, requires = "job", conflicts_with_all = ["html", "json", "check"])]
+    log: bool,
 }
 
 pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
@@ -51,6 +54,9 @@ pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
 fn report(target: &Target, args: &JobArgs) -> Result<()> {
     let uid = args.user.as_deref().map(user_id).transpose()?;
     let pool = target.connect()?;
+    if let Some(name) = args.job.as_ref().filter(|_| args.log) {
+        return steps::print_log(&pool, uid.unwrap_or(rustix::process::geteuid().as_raw()), name);
+    }
     let mut jobs = pool.jobs(args.job.as_deref())?;
     jobs.retain(|job| uid.is_none_or(|uid| uid == job.uid));
     let job = match (&args.job, &jobs[..]) {

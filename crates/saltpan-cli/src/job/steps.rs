@@ -1,12 +1,36 @@
-//! What the pool keeps of a job under `saltpan run`: its steps and its restarts.
+//! What the pool keeps of a job under `saltpan run`: its steps, its restarts and its log.
 
-use anyhow::{Result, bail};
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Result, bail, ensure};
 use saltpan_client::Pool;
 use saltpan_client::team::record::{Phase, Plan, Record, Restart};
 use serde::Serialize;
 
 use crate::exit::JobFailed;
 use crate::words::{count, date};
+
+pub fn print_log(pool: &Pool, uid: u32, name: &str) -> Result<()> {
+    let mut records = Vec::from_iter(Record::read_of(pool, uid, name)?);
+    if records.is_empty() {
+        // Without a launcher, each run of a Slurm job has a record.
+        records = Record::list(pool, uid, &format!("{name}."))?;
+        records.retain(|it| it.plan.launch.is_empty());
+    }
+    ensure!(!records.is_empty(), "the pool has no record of a job {name:?}; see `saltpan job`");
+    let mut out = io::stdout().lock();
+    for record in records {
+        for piece in record.log(pool)? {
+            let mut piece = piece?;
+            // An operator may be reading another user's.
+            if out.is_terminal() {
+                piece.retain(|byte| !byte.is_ascii_control() || b"\n\t".contains(byte));
+            }
+            out.write_all(&piece)?;
+        }
+    }
+    Ok(())
+}
 
 #[derive(Serialize)]
 pub struct Steps {

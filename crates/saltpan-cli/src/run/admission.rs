@@ -41,6 +41,7 @@ pub fn admit(launch: &Launch) -> Result<Plan> {
 fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
     let name = &launch.name;
     let (command, ranks) = (digest(launch.args.command.clone()), launch.args.ranks);
+    let is_restartable = launch.args.restartable;
     loop {
         let changed = match Record::read(pool, name)? {
             None => {
@@ -49,7 +50,7 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
                 Record::create(
                     pool,
                     name,
-                    &Plan { command, folder, ranks, launch, ..Plan::default() },
+                    &Plan { command, folder, ranks, launch, is_restartable, ..Plan::default() },
                 )
             }
             Some(record) => {
@@ -69,15 +70,23 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
                     _ => {}
                 }
                 if plan.attempt > 0 {
+                    ensure!(
+                        plan.is_restartable,
+                        "job {name} was started without --restartable, so it is not run again; {advice}"
+                    );
+                    ensure!(
+                        is_restartable,
+                        "job {name} is restartable; add --restartable to carry it on"
+                    );
                     // Ranks that were paused with all their launchers still hold their step's locks.
                     let nodes = plan.placement.iter().copied().collect();
                     pool.team_call(TeamCall::Dismiss { team: plan.team(), nodes })?;
                     let steps = record.progress(pool)?.total_steps;
                     plan.note_restart(now_s(), steps, "it was run again".into());
-                    plan.uses_steps |= steps > 0;
                 }
                 let (launch, phase) = (launch.id.clone(), Phase::Starting);
-                record.replace(pool, &Plan { launch, phase, fruitless_restarts: 0, ..plan })
+                let plan = Plan { launch, phase, is_restartable, fruitless_restarts: 0, ..plan };
+                record.replace(pool, &plan)
             }
         };
         match changed {

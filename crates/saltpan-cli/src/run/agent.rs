@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use saltpan_client::team::Complaint;
 use saltpan_client::team::record::{Phase, Plan, Record, digest};
+use saltpan_client::team::{Complaint, Restarts, rank_variables};
 use saltpan_client::{Pool, limit_restart_wait};
 use saltpan_proto::codec;
-use saltpan_proto::team::{Post, Progress, Report, TeamCall, TeamReply};
+use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
 
 pub use super::decision::LOST_AFTER;
 use super::decision::{CRASHED_AFTER, Decider, Disruption, Heard, Limits, Status};
@@ -28,7 +28,6 @@ pub struct Job {
     pub output: Arc<Output>,
     /// The newest plan that any has read, and when that read began.
     newest: Mutex<(Plan, Instant)>,
-    uses_steps: AtomicBool,
     /// The last line of each of this process's ranks that has failed, by the words for its failure.
     quotes: Mutex<BTreeMap<String, String>>,
 }
@@ -36,9 +35,8 @@ pub struct Job {
 impl Job {
     pub fn new(launch: Launch, plan: Plan) -> Result<Self> {
         let output = Output::start(launch.is_alone)?;
-        let uses_steps = (plan.uses_steps || launch.args.uses_steps).into();
         let newest = Mutex::new((plan, Instant::now()));
-        Ok(Self { launch, output, newest, uses_steps, quotes: Mutex::default() })
+        Ok(Self { launch, output, newest, quotes: Mutex::default() })
     }
 
     /// Why the job has stopped, with the last line of the rank that failed, if that ran here.
@@ -53,10 +51,6 @@ impl Job {
     pub fn newest(&self) -> (Plan, Duration) {
         let newest = self.newest.lock();
         (newest.0.clone(), newest.1.elapsed())
-    }
-
-    pub fn uses_steps(&self) -> bool {
-        self.uses_steps.load(SeqCst)
     }
 
     fn read(&self, pool: &Pool) -> Result<Record> {
@@ -171,6 +165,7 @@ impl Agent {
         let limits = Limits {
             expected_nodes: launch.expected_nodes,
             max_restarts: launch.args.max_restarts,
+            is_test: launch.args.restart_every.is_some(),
             fresh: launch.fresh(),
         };
         let decider = Decider::new(limits, Instant::now());
@@ -218,12 +213,9 @@ impl Agent {
             return Ok(false);
         };
         // A node that dies takes along what its agent had not yet heard of the job's first steps.
-        let is_stepless = matches!(plan.phase, Phase::Stopped { .. }) && !plan.uses_steps;
-        if is_stepless && let Ok(Progress { total_steps: steps @ 1.., .. }) = record.progress(&pool)
-        {
-            self.job.uses_steps.store(true, SeqCst);
-            memory.total_steps = memory.total_steps.max(steps);
-            return Ok(false);
+        let restart = plan.restarts.last_mut().filter(|_| plan.attempt > record.plan.attempt);
+        if let Some(restart) = restart.filter(|it| it.after_steps == 0) {
+            restart.after_steps = record.progress(&pool).map_or(0, |it| it.total_steps);
         }
         if plan.phase == Phase::Finished && record.progress(&pool)?.steps > 0 {
             let why = "the program exited although a loop of its job has steps left".into();
@@ -267,7 +259,6 @@ impl Agent {
         self.ranks.lock().iter_mut().for_each(|ranks| ranks.start_some(&self.job.output));
         let Report { is_draining, is_drained, verdict, .. } = report;
         self.has_left.store((is_draining || is_drained) && !has_ranks && attempt > 0, SeqCst);
-        self.job.uses_steps.fetch_or(report.uses_steps, SeqCst);
         memory.total_steps = memory.total_steps.max(verdict.progress.total_steps);
         if placement.first() == Some(&self.site.node) {
             self.job.output.show(verdict);
@@ -278,7 +269,7 @@ impl Agent {
         }
         // A job that cannot be restarted ends with its rank's status, whatever the cause.
         let complaint = ranks.as_mut().and_then(|it| it.complaint(verdict.progress));
-        let complaint = complaint.filter(|_| self.job.uses_steps());
+        let complaint = complaint.filter(|_| record.plan.is_restartable);
         report.is_disturbed |= complaint.is_some();
         let is_orphaned = memory.orphaned == Some(attempt);
         let ranks = match ranks.as_ref() {
@@ -296,15 +287,7 @@ impl Agent {
             Some(_) if complaint == Some(Complaint::Read) => Disruption::FailedRead,
             _ => Disruption::None,
         };
-        Ok(Status {
-            attempt,
-            disruption,
-            is_back,
-            uses_steps: self.job.uses_steps(),
-            total_steps: memory.total_steps,
-            ranks,
-            report,
-        })
+        Ok(Status { attempt, disruption, is_back, total_steps: memory.total_steps, ranks, report })
     }
 
     fn prepare_ranks(&self, pool: &Pool, record: &Record) -> Result<()> {
@@ -317,9 +300,13 @@ impl Agent {
         let (launch, mut ranks) = (&self.job.launch, self.ranks.lock());
         if !self.is_retired.load(SeqCst) {
             let team = record.plan.team();
+            let restarts = Restarts {
+                are_allowed: record.plan.is_restartable,
+                every: launch.args.restart_every,
+            };
             let command = |rank| {
                 let mut command = launch.rank_command(&self.site);
-                command.envs(saltpan_client::team::rank_variables(&team, rank, fence));
+                command.envs(rank_variables(&team, rank, fence, restarts));
                 (rank, command)
             };
             *ranks = Some(Ranks::new(record.plan.attempt, own.into_iter().map(command).collect())?);

@@ -20,7 +20,7 @@ pub const CRASHED_AFTER: Duration = Duration::from_secs(1);
 const RECOVERY: Duration = Duration::from_secs(2);
 /// A rank's death is its own failure only if every node is still there this much later.
 const SETTLING: Duration = Duration::from_millis(500);
-/// How long ranks get to exit by themselves, or to show that the job uses steps.
+/// How long ranks get to exit by themselves.
 const GRACE: Duration = Duration::from_secs(10);
 /// How long a job waits while none of its nodes is in service yet.
 const POOL_START: Duration = Duration::from_secs(60);
@@ -44,7 +44,6 @@ pub struct Status {
     pub disruption: Disruption,
     /// This attempt began without the node, which was back before [`LOST_AFTER`], and wants its ranks.
     pub is_back: bool,
-    pub uses_steps: bool,
     pub total_steps: u64,
     pub ranks: Standing,
     pub report: Report,
@@ -70,6 +69,8 @@ type Board = BTreeMap<NodeId, Heard>;
 pub struct Limits {
     pub expected_nodes: usize,
     pub max_restarts: u32,
+    /// The ranks ask for restarts by themselves, for `--restart-every`.
+    pub is_test: bool,
     pub fresh: Duration,
 }
 
@@ -125,8 +126,7 @@ impl Decider {
         board: &Board,
         (now, now_s): (Instant, u64),
     ) -> Option<Plan> {
-        let mut plan = plan.clone();
-        plan.uses_steps |= board.values().any(|it| it.status.uses_steps);
+        let plan = plan.clone();
         if plan.phase == Phase::Starting {
             if board.len() > self.arrived_since.0 {
                 self.arrived_since = (board.len(), now);
@@ -140,8 +140,9 @@ impl Decider {
         if survey.lost.is_empty() && survey.silence.is_none() {
             return Some(finish(plan, board));
         }
-        let (fault, failure) = (survey.fault(), survey.failure());
-        if failure.is_none() && survey.lost.is_empty() && !(plan.uses_steps && fault.is_some()) {
+        let (fault, failure) = (survey.fault(self.limits.is_test), survey.failure());
+        if failure.is_none() && survey.lost.is_empty() && !(plan.is_restartable && fault.is_some())
+        {
             self.trouble_since = None;
             return None;
         }
@@ -154,16 +155,19 @@ impl Decider {
             troubled < GRACE && survey.posts.iter().any(|(_, it)| is_awaited(&it.ranks))
         };
         match (fault, failure) {
-            (Some(_), _) if plan.uses_steps && self.awaits_joining(board, troubled) => None,
-            (Some(why), _) if plan.uses_steps => {
+            (Some(why), _) if plan.is_restartable && forbids_restart(&plan, board) => Some(stop(
+                plan,
+                1,
+                format!("{why}, and the job has warned that it cannot be restarted"),
+            )),
+            (Some(_), _) if plan.is_restartable && self.awaits_joining(board, troubled) => None,
+            (Some(why), _) if plan.is_restartable => {
                 Some(self.restart(plan, board, &survey, (why, now_s)))
             }
             (Some(_), _) if waits_for(|ranks| ranks.running > 0) => None,
-            (Some(why), _) => Some(stop(
-                plan,
-                1,
-                format!("{why}, and a job that has begun no step is not restarted"),
-            )),
+            (Some(why), _) => {
+                Some(stop(plan, 1, format!("{why}, and the job was started without --restartable")))
+            }
             _ if waits_for(|ranks| ranks.is_culprit_running) => None,
             (None, failure) => failure.map(|it| stop(plan, it.status, it.words.clone())),
         }
@@ -192,7 +196,7 @@ impl Decider {
             }
             let is_absent = age >= LOST_AFTER && now - self.in_contact_since >= RECOVERY
                 || is_given_up && heard.is_some_and(Heard::has_crashed);
-            if is_absent || status.is_some_and(|it| it.report.is_drained && plan.uses_steps) {
+            if is_absent || status.is_some_and(|it| it.report.is_drained && plan.is_restartable) {
                 survey.lost.push(node);
             } else {
                 survey.posts.extend(status.map(|status| (node, status)));
@@ -251,7 +255,7 @@ impl Decider {
 
 impl Survey<'_> {
     /// What has happened to the job that is not its own doing.
-    fn fault(&self) -> Option<String> {
+    fn fault(&self, is_test: bool) -> Option<String> {
         let nodes = |has: fn(&Status) -> bool| {
             Vec::from_iter(self.posts.iter().filter(|it| has(it.1)).map(|it| it.0))
         };
@@ -266,7 +270,10 @@ impl Survey<'_> {
                 is_leaving.then(|| {
                     said(&draining, "drained")
                         .or_else(|| said(&self.back, "back in service"))
-                        .unwrap_or("a drain began".into())
+                        .unwrap_or(
+                            if is_test { "--restart-every was due" } else { "a drain began" }
+                                .into(),
+                        )
                 })
             })
             .or_else(|| self.failure().filter(|_| is_disturbed).map(|it| it.words.clone()))
@@ -317,6 +324,13 @@ fn stop(plan: Plan, status: u8, why: String) -> Plan {
     Plan { phase: Phase::Stopped { status, why }, ..plan }
 }
 
+/// By the latest verdict that any node has heard.
+fn forbids_restart(plan: &Plan, board: &Board) -> bool {
+    let posts = board.values().map(|it| &it.status).filter(|it| it.attempt == plan.attempt);
+    let verdicts = posts.map(|it| it.report.verdict);
+    verdicts.max_by_key(|it| it.progress.total_steps).is_some_and(|it| it.forbids_restart)
+}
+
 /// Every rank has exited with success.
 fn finish(plan: Plan, board: &Board) -> Plan {
     let posts = board.values().map(|it| &it.status).filter(|it| it.attempt == plan.attempt);
@@ -339,10 +353,17 @@ mod tests {
     /// changes what a node posts in a tick, and says whether it posts at all. Node 0 decides.
     fn outcome(script: impl Fn(u32, u32, &mut Status) -> bool) -> Option<(u32, Plan)> {
         let placement = Vec::from_iter((0..3).map(NodeId));
-        let plan =
-            Plan { ranks: 3, attempt: 1, placement, phase: Phase::Running, ..Plan::default() };
+        let plan = Plan {
+            ranks: 3,
+            attempt: 1,
+            placement,
+            is_restartable: true,
+            phase: Phase::Running,
+            ..Plan::default()
+        };
         let (start, mut board) = (Instant::now(), Board::new());
-        let limits = Limits { expected_nodes: 3, max_restarts: 1, fresh: 16 * TICK };
+        let limits =
+            Limits { expected_nodes: 3, max_restarts: 1, is_test: false, fresh: 16 * TICK };
         let mut decider = Decider::new(limits, start);
         (0..300).find_map(|tick| {
             for heard in board.values_mut() {
@@ -350,7 +371,7 @@ mod tests {
                 heard.is_down = heard.age > 7 * TICK;
             }
             for node in 0..3 {
-                let mut status = Status { attempt: 1, uses_steps: true, ..Status::default() };
+                let mut status = Status { attempt: 1, ..Status::default() };
                 (status.ranks.running, status.report.is_up) = (1, true);
                 if script(tick, node, &mut status) {
                     board.insert(

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use saltpan_client::Pool;
 use saltpan_proto::NodeId;
+use saltpan_proto::preload::{FILE_LOG_VARIABLE, MPI_RANK_VARIABLES};
 
 use super::RunArgs;
 use super::ranks::FILES_LIMIT;
@@ -122,6 +123,10 @@ impl Launch {
             command.args(["--node", &site.node.to_string()]);
         }
         command.arg("--").args(&self.args.command).env("SALTPAN_JOB", &self.name);
+        // Each rank has its own log of files, and none has the launcher's place in an MPI job.
+        for name in MPI_RANK_VARIABLES.into_iter().chain([FILE_LOG_VARIABLE]) {
+            command.env_remove(name);
+        }
         // Output to a pipe would be held back, and lost if the rank is killed.
         command.env("PYTHONUNBUFFERED", "1").env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
         command

@@ -1,4 +1,5 @@
-//! `saltpan run`: starts a job's ranks, and starts them again when a node is lost or drained.
+//! `saltpan run`: starts a job's ranks. If the job is restartable, it starts them again when a node is
+//! lost or drained.
 //!
 //! There is one `agent` for each node, in one process on stand-ins and in one on each real machine.
 //! An agent runs the `ranks` that the job's plan gives its node, and posts how they stand. Whichever
@@ -18,8 +19,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use rustix::process::Signal;
+use saltpan_client::team;
 use saltpan_client::team::record::{Phase, Plan, Record};
 use saltpan_proto::job::MAX_LABEL_CHARS;
 use saltpan_proto::team::MAX_RANKS;
@@ -40,20 +42,24 @@ const EXIT_GRACE: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   saltpan run --ranks 8 -- python diffusion.py
-  srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 saltpan run --ranks 1024 -- ./model")]
+  saltpan run --ranks 8 --restartable --restart-every 1 -- python diffusion.py
+  srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 saltpan run --restartable --ranks 1024 -- ./model")]
 pub struct RunArgs {
     /// How many processes the job has, on all nodes together
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_RANKS)))]
     ranks: u32,
-    /// Lets a later run carry the job on [default: the Slurm job's id, or else a new name]
+    /// Names the job, so that a later run can carry it on if it is restartable [default: the Slurm job's id, or else a new name]
     #[arg(long, value_parser = job_name)]
     name: Option<String>,
     /// End the job after this many restarts in a row with no step committed
     #[arg(long, value_name = "N", default_value_t = 10)]
     max_restarts: u32,
-    /// The program uses steps, so restart it even if a node is lost before any rank has reached one
+    /// Start the program again, from its last committed step, when a node is lost or drained; SALTPAN_RESTARTABLE=1 does the same
     #[arg(long)]
-    uses_steps: bool,
+    restartable: bool,
+    /// As a test of a restartable job: after every N committed steps, throw the next away and restart the ranks
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    restart_every: Option<u64>,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
     pub command: Vec<OsString>,
@@ -70,7 +76,16 @@ fn job_name(text: &str) -> Result<String, String> {
     }
 }
 
-pub fn run(target: &Target, args: RunArgs) -> Result<()> {
+pub fn run(target: &Target, mut args: RunArgs) -> Result<()> {
+    args.restartable |= team::asks_for_restarts()?;
+    ensure!(
+        args.restartable || args.restart_every.is_none(),
+        "--restart-every needs --restartable"
+    );
+    team::admit_launch()?;
+    if !args.restartable {
+        team::check_requeue()?;
+    }
     let launch = Launch::of_this_process(target, args)?;
     let plan = admission::admit(&launch)?;
     let signal = Arc::new(AtomicUsize::new(0));
@@ -102,7 +117,7 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
         match plan.phase {
             Phase::Finished => return Ok(()),
             Phase::Stopped { status, why } => {
-                return Err(stopped(name, plan.uses_steps, status, job.quoting(why)));
+                return Err(stopped(name, plan.is_restartable, status, job.quoting(why)));
             }
             // An agent whose node is frozen cannot see to this itself.
             _ => agents.iter().for_each(|agent| agent.kill_ranks_before(plan.attempt)),
@@ -111,7 +126,7 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
             stop(agents, signal);
             let (status, why) = (128 + signal.as_raw() as u8, "the job was interrupted");
             record_stop(job, Phase::Stopped { status, why: why.into() });
-            return Err(stopped(name, job.uses_steps(), status, why.into()));
+            return Err(stopped(name, plan.is_restartable, status, why.into()));
         }
         let has_left = !agents.is_empty() && agents.iter().all(|agent| agent.has_left());
         if silence > agent::LOST_AFTER && has_left {
@@ -126,9 +141,9 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
     }
 }
 
-fn stopped(name: &str, uses_steps: bool, status: u8, why: String) -> anyhow::Error {
+fn stopped(name: &str, is_restartable: bool, status: u8, why: String) -> anyhow::Error {
     let advice = format!("; to carry the job on, run it again with --name {name}");
-    JobFailed { status, message: why + if uses_steps { &advice } else { "" } }.into()
+    JobFailed { status, message: why + if is_restartable { &advice } else { "" } }.into()
 }
 
 /// Ends the agents and every rank.
@@ -147,7 +162,7 @@ fn record_stop(job: &Arc<Job>, phase: Phase) {
             let record = Record::read(&pool, &job.launch.name).ok()??;
             let is_own =
                 record.plan.launch == job.launch.id && record.plan.phase != Phase::Finished;
-            let plan = Plan { phase, uses_steps: job.uses_steps(), ..record.plan.clone() };
+            let plan = Plan { phase, ..record.plan.clone() };
             is_own.then(|| record.replace(&pool, &plan))
         });
         wait_for(|| recording.is_finished());

@@ -3,8 +3,8 @@
 //! They are little-endian `u64`s: the three counts of [`Progress`], and then the offset and the length
 //! of the reads and of each rank's state, which follow. All zeros is a job that has committed nothing.
 //! The reads end with the steps' [`Changes`] and [`Targets`], and a state with its rank's [`Trail`] and
-//! [`Inputs`]. The array's last bytes are the length of an [`Opening`], and that. Older releases wrote
-//! none of those.
+//! [`Inputs`]. Then comes the room of the [`step_log`](super::step_log). The array's last bytes are the
+//! length of an [`Opening`], and that. Of a record of release 0.3, only the progress is read.
 
 use std::collections::BTreeMap;
 
@@ -47,10 +47,15 @@ pub const MAX_STATE_BYTES: usize = 1 << 20;
 const HEAD_BYTES: u64 = 24;
 const ENTRY_BYTES: u64 = 16;
 const OPENING_BYTES: u64 = 128 << 10;
+pub(super) const LOG_BYTES: u64 = 1 << 30;
+
+pub(super) fn log_start(ranks: u32) -> u64 {
+    HEAD_BYTES + (u64::from(ranks) + 1) * (ENTRY_BYTES + MAX_STATE_BYTES as u64)
+}
 
 /// The size of the array. Only what is written takes room.
 pub(super) fn capacity_bytes(ranks: u32) -> u64 {
-    HEAD_BYTES + (u64::from(ranks) + 1) * (ENTRY_BYTES + MAX_STATE_BYTES as u64)
+    log_start(ranks) + LOG_BYTES + OPENING_BYTES
 }
 
 /// Adds a checkpoint to a step's batch, given each rank's encoded state.
@@ -85,7 +90,12 @@ pub(super) fn stage_opening(
     write(pool, target, -(OPENING_BYTES as i64), &bytes)
 }
 
-fn write(pool: &Pool, (array, batch): (ArrayId, TxnId), start: i64, bytes: &[u8]) -> Result<()> {
+pub(super) fn write(
+    pool: &Pool,
+    (array, batch): (ArrayId, TxnId),
+    start: i64,
+    bytes: &[u8],
+) -> Result<()> {
     let (start, stop) = (Some(start), Some(start + bytes.len() as i64));
     let index = Index([Axis::Slice { start, stop, step: 1 }].into_iter().collect());
     let range = (Declared { array, intent: Intent::Write(index) }, Hints::default());
@@ -121,11 +131,16 @@ impl Checkpoint {
         self.words(0).map(|[loops, steps, total_steps]| Progress { loops, steps, total_steps })
     }
 
-    pub fn state(&self, rank: u32) -> Result<(State, Option<Trail>, Inputs, Notes)> {
+    pub fn state(&self, rank: u32) -> Result<(State, Trail, Inputs, Notes)> {
         let rest = &mut &self.entry(u64::from(rank) + 1)?[..];
         let mut state: State = take(rest)?.unwrap_or_default();
         let notes = take(&mut &state.remove(NOTES_KEY).unwrap_or_default()[..])?;
-        Ok((state, take(rest)?, take(rest)?.unwrap_or_default(), notes.unwrap_or_default()))
+        Ok((
+            state,
+            take(rest)?.unwrap_or_default(),
+            take(rest)?.unwrap_or_default(),
+            notes.unwrap_or_default(),
+        ))
     }
 
     pub fn reads(&self) -> Result<(PastReads, Option<(Changes, Targets)>)> {
@@ -133,9 +148,12 @@ impl Checkpoint {
         Ok((take(rest)?.unwrap_or_default(), take(rest)?))
     }
 
+    pub fn capacity_bytes(&self) -> u64 {
+        self.0.ranges()[0].shape.first().copied().unwrap_or(0)
+    }
+
     pub fn opening(&self) -> Result<Opening> {
-        let capacity = self.0.ranges()[0].shape.first().copied().unwrap_or(0);
-        let start = capacity.checked_sub(OPENING_BYTES).ok_or_else(overwritten)?;
+        let start = self.capacity_bytes().checked_sub(OPENING_BYTES).ok_or_else(overwritten)?;
         let [len] = self.words(start)?;
         Ok(take(&mut &self.bytes(start + 8, len)?[..])?.unwrap_or_default())
     }
@@ -145,7 +163,7 @@ impl Checkpoint {
         self.bytes(start, len)
     }
 
-    fn bytes(&self, start: u64, len: u64) -> Result<Vec<u8>> {
+    pub fn bytes(&self, start: u64, len: u64) -> Result<Vec<u8>> {
         if len > MAX_STATE_BYTES as u64 {
             return Err(overwritten());
         }
@@ -154,7 +172,7 @@ impl Checkpoint {
         Ok(bytes)
     }
 
-    fn words<const N: usize>(&self, at: u64) -> Result<[u64; N]> {
+    pub fn words<const N: usize>(&self, at: u64) -> Result<[u64; N]> {
         let mut words = [[0; 8]; N];
         self.0.read_into(0, at, words.as_flattened_mut())?;
         Ok(words.map(u64::from_le_bytes))

@@ -6,13 +6,17 @@ use std::os::fd::BorrowedFd;
 use std::process::{Command, Stdio};
 use std::str::FromStr;
 
+use saltpan_proto::preload::{REPEATABLE_VARIABLE, allocation};
 use saltpan_proto::team::TeamSpec;
 
 use super::fence::Fence;
-use crate::{ArrayId, Error, PoolId, Result, Version, trust};
+use crate::{ArrayId, Error, PoolId, Reason, Result, Version, trust};
 
 /// Has the secret by which a rank's [complaints](super::complaints) reach its launcher.
 pub(super) const LAUNCHER: &str = "SALTPAN_LAUNCHER";
+/// The user sets it to `1`. A job's own processes have `in:ALLOCATION`, which a job that they submit ignores.
+const RESTARTABLE: &str = "SALTPAN_RESTARTABLE";
+const RESTART_EVERY: &str = "SALTPAN_RESTART_EVERY";
 const JOIN_WAIT_S: u64 = 14;
 /// From this id on, Slurm's steps are batch scripts and shells, which have all tasks' variables.
 const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
@@ -20,11 +24,11 @@ const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
 /// Where a job's progress is kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Keeping {
-    /// Nothing can start the job again.
+    /// Nowhere, since no launcher and no Slurm job gives it a name.
     Nowhere,
     /// In the record that `saltpan run` has claimed, for the team with this key.
     Launcher { fence: Fence, team: String },
-    /// In a record that rank 0 claims, since Slurm may requeue the job.
+    /// In a record that rank 0 claims under the Slurm job's id.
     Slurm { job: String, may_be_requeued: bool },
 }
 
@@ -40,8 +44,22 @@ pub(super) struct Origin {
     pub keeping: Keeping,
 }
 
+/// What a user has asked of `saltpan run`.
+#[derive(Clone, Copy)]
+pub struct Restarts {
+    /// Whether the job may be started again.
+    pub are_allowed: bool,
+    /// It is, as a test, after so many steps.
+    pub every: Option<u64>,
+}
+
 /// What `saltpan run` gives a rank.
-pub fn rank_variables(team: &TeamSpec, rank: u32, fence: Fence) -> [(&'static str, String); 5] {
+pub fn rank_variables(
+    team: &TeamSpec,
+    rank: u32,
+    fence: Fence,
+    restarts: Restarts,
+) -> [(&'static str, String); 7] {
     let Fence { pool, record, version, is_restart } = fence;
     let fence = format!("{}:{}:{}:{}", pool.0, record.0, version.0, u8::from(is_restart));
     [
@@ -49,17 +67,15 @@ pub fn rank_variables(team: &TeamSpec, rank: u32, fence: Fence) -> [(&'static st
         ("SALTPAN_RANK", rank.to_string()),
         ("SALTPAN_RANKS", team.size.to_string()),
         ("SALTPAN_FENCE", fence),
-        ("SALTPAN_ALLOCATION", allocation().unwrap_or("none".into())),
+        ("SALTPAN_ALLOCATION", allocation()),
+        (RESTARTABLE, if restarts.are_allowed { restartable_here() } else { "0".into() }),
+        (RESTART_EVERY, restarts.every.unwrap_or(0).to_string()),
     ]
-}
-
-fn allocation() -> Option<String> {
-    text("SLURM_JOB_ID").or_else(|| text("PBS_JOBID"))
 }
 
 /// Whether a rank's variables have come from a job that submitted this one.
 fn is_inherited() -> bool {
-    text("SALTPAN_ALLOCATION").zip(allocation()).is_some_and(|(then, now)| then != now)
+    text("SALTPAN_ALLOCATION").is_some_and(|then| ![&then, "none"].contains(&&*allocation()))
 }
 
 /// The name that `saltpan run`, or else the user, has given this run.
@@ -109,13 +125,96 @@ pub(super) fn launcher() -> Option<String> {
     text(LAUNCHER).filter(|_| !is_inherited())
 }
 
-/// Whether a launcher or Slurm may start this process's job again.
+fn restartable_here() -> String {
+    format!("in:{}", allocation())
+}
+
+fn is_restartable() -> Result<bool> {
+    match text(RESTARTABLE).as_deref() {
+        None | Some("0") => Ok(false),
+        Some("1") => Ok(true),
+        Some(value) if value.starts_with("in:") => Ok(value == restartable_here()),
+        Some(value) => Err(Error::bad_value(format!("{RESTARTABLE} is {value:?}; give 1 or 0"))),
+    }
+}
+
+/// For a launcher: whether the user has set the variable. A job that a rank launches needs its own flag.
+pub fn asks_for_restarts() -> Result<bool> {
+    Ok(is_restartable()? && fence().is_none())
+}
+
+/// Whether this process belongs to a job that a launcher or Slurm may start again.
 pub fn may_restart() -> bool {
-    fence().is_some() || text("SLURM_JOB_ID").is_some()
+    is_restartable().unwrap_or(false) && (fence().is_some() || text("SLURM_JOB_ID").is_some())
+}
+
+/// False in a job's first run, unless that has inherited a count of requeues.
+pub(super) fn may_be_rerun() -> bool {
+    let requeues = || number("SLURM_RESTART_COUNT").ok().flatten().unwrap_or(0_u32);
+    fence().map_or_else(|| requeues() > 0, |it| it.is_restart)
+}
+
+/// Keeps a restartable job's flag from the jobs that it submits.
+pub(super) fn bind_to_allocation() {
+    pass_on(RESTARTABLE, &restartable_here());
+}
+
+pub(super) fn pass_on(name: &str, value: &str) {
+    if text(name).is_none_or(|it| it != value) {
+        // SAFETY: a variable is added only as the library is loaded. Replacing one later does not move
+        // the environment under other threads.
+        unsafe { std::env::set_var(name, value) };
+    }
+}
+
+/// The variables that this library has set for the process's children.
+pub fn passed_on() -> Vec<(&'static str, String)> {
+    let names = [RESTARTABLE, saltpan_proto::preload::FILE_LOG_VARIABLE];
+    names.into_iter().filter_map(|name| Some((name, text(name)?))).collect()
+}
+
+/// Whether the user has said that all that this process does may be repeated.
+pub(super) fn is_repeatable() -> bool {
+    text(REPEATABLE_VARIABLE).is_some_and(|it| it == "1")
+}
+
+/// After how many steps the launcher restarts the ranks, as a test.
+pub(super) fn restart_every() -> Option<u64> {
+    fence().and(number(RESTART_EVERY).ok()?).filter(|&steps| steps > 0)
+}
+
+/// For what starts a program: fails if Slurm has requeued a job that may not be run again.
+pub fn check_requeue() -> Result<()> {
+    match text("SLURM_JOB_ID") {
+        Some(job) if !is_restartable()? && !is_repeatable() && fence().is_none() => {
+            check_first_run(&job)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(super) fn check_first_run(job: &str) -> Result<()> {
+    let problem = match requeues(job)? {
+        (0, _) => return Ok(()),
+        (_, true) => "Slurm has requeued this job",
+        (_, false) => {
+            "SLURM_RESTART_COUNT is set, and `scontrol show job` did not say that it is another job's"
+        }
+    };
+    Err(Reason::NotRepeatable.error(format!(
+        "{problem}, but the job was not started with {RESTARTABLE}=1, so it is not run again; submit \
+         it anew, with that, or with {REPEATABLE_VARIABLE}=1 if its program has no team and may start over"
+    )))
 }
 
 impl Origin {
     pub fn of_this_process() -> Result<Self> {
+        if is_restartable()? && is_repeatable() {
+            return Err(Error::bad_value(format!(
+                "{REPEATABLE_VARIABLE}=1 would turn a restartable job's checks off; set it only for \
+                 the commands that need it"
+            )));
+        }
         if let (Some(key), Some(fence)) = (text("SALTPAN_TEAM"), fence()) {
             let (rank, size) = place("SALTPAN_RANK", "SALTPAN_RANKS")?;
             let team = TeamSpec { key: key.clone(), size, join_timeout_ms: None };

@@ -60,34 +60,6 @@ pub(super) fn flush_output() {
     unsafe { libc::fflush(stdout) };
 }
 
-/// Likewise for what C and Fortran have buffered for their other files.
-pub(super) fn flush_files() {
-    unsafe extern "C" {
-        fn _IO_list_lock();
-        fn _IO_list_unlock();
-        fn _IO_iter_begin() -> *mut libc::FILE;
-        fn _IO_iter_next(stream: *mut libc::FILE) -> *mut libc::FILE;
-        fn __fpending(stream: *mut libc::FILE) -> usize;
-    }
-    // SAFETY: glibc's list has the open streams while it is locked. gfortran's function takes a unit,
-    // or null for all.
-    unsafe {
-        // `fflush(NULL)` would wait for each thread that is blocked in reading a stream.
-        _IO_list_lock();
-        let mut stream = _IO_iter_begin();
-        while !stream.is_null() {
-            if __fpending(stream) > 0 {
-                libc::fflush(stream);
-            }
-            stream = _IO_iter_next(stream);
-        }
-        _IO_list_unlock();
-        let found = libc::dlsym(libc::RTLD_DEFAULT, c"_gfortran_flush_i4".as_ptr());
-        let flush: Option<unsafe extern "C" fn(*const i32)> = std::mem::transmute(found);
-        flush.inspect(|flush| flush(std::ptr::null()));
-    }
-}
-
 extern "C" fn check(status: c_int, _: *mut c_void) {
     if status == 0
         && let Some(problem) = conclude()
@@ -105,11 +77,11 @@ fn conclude() -> Option<String> {
         return Some(abandoned(STEP.load(Ordering::SeqCst)));
     }
     if BEHIND.load(Ordering::SeqCst) == std::process::id() {
-        let problem = "NotRepeatable: after its restart, the program ended without resuming the loop \
-                       that the job had reached; it must enter the same loops each time";
+        let problem = "NotRepeatable: the program has ignored that error, or has ended after a restart \
+                       without resuming its job's loop; it must enter the same loops each time";
         return Some(problem.into());
     }
-    if let Some(problem) = super::outputs::unwritten() {
+    if let Some(problem) = super::outputs::unexplained() {
         return Some(format!("NotRepeatable: {problem}"));
     }
     let (_, duty) = LAST_DUTY.get().filter(|(process, _)| *process == std::process::id())?;

@@ -1,31 +1,48 @@
-//! Reads the log in which the preloaded library notes the files that this process and its children use.
+//! What all processes of one rank of a restartable job share: a file in memory, which the first of them
+//! makes, and which the others find by a variable that they inherit.
+//!
+//! Its first page is [`Shown`]. After that the preloaded library appends a record for each use of a
+//! file, and the process that has joined the team reads them.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, MutexGuard};
 
-use rustix::fs::{FallocateFlags, fallocate, fstat};
-use saltpan_proto::preload::{FileUse, is_of_the_system};
+use rustix::fs::{
+    FallocateFlags, MemfdFlags, Mode, OFlags, SealFlags, fallocate, fcntl_add_seals, fcntl_setfl,
+    fstat, ftruncate, memfd_create,
+};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
+use rustix::mm::{MapFlags, ProtFlags, mmap};
+use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::preload::{
+    FILE_LOG_VARIABLE, FileUse, Shown, allocation, inherited_file_log, is_of_the_system,
+};
 
 use super::{environment, outputs};
 use crate::per_process::PerProcess;
 use crate::{interposer, lock};
 
-/// The records by which the process marks its repeatable blocks.
-const ENTERS: &[u8] = b"(";
-const LEAVES: &[u8] = b")";
+/// With a process's id after them, the records that mark its repeatable blocks.
+const ENTERS: u8 = b'(';
+const LEAVES: u8 = b')';
 const MAX_UNTAKEN: usize = 100_000;
+/// Shell scripts take low numbers for their own redirections.
+const LOWEST_NUMBER: RawFd = 100;
 
-/// A file's size, and when it was last written, in nanoseconds since 1970. Zeros if it is missing.
+/// A file's size, and when it was last written, in nanoseconds since 1970.
 pub type Signature = (u64, i64);
+pub(super) const MISSING: Signature = (0, 0);
 
 pub(super) fn signature(path: &Path) -> Signature {
     let found = std::fs::metadata(path).ok().filter(std::fs::Metadata::is_file);
     let time_ns = |it: &std::fs::Metadata| it.mtime().saturating_mul(1_000_000_000);
-    found.map_or((0, 0), |it| (it.len(), time_ns(&it).saturating_add(it.mtime_nsec())))
+    found.map_or(MISSING, |it| (it.len(), time_ns(&it).saturating_add(it.mtime_nsec())))
 }
 
 /// One use of a file.
@@ -37,16 +54,23 @@ pub struct FileEvent {
     pub path: PathBuf,
     /// The file just before that.
     pub before: Signature,
-    /// Whether the process was in a repeatable block.
+    /// Whether the process, or its rank, was in a repeatable block.
     pub is_repeatable: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Log {
+    number: RawFd,
+    inode: u64,
+    shown: &'static Shown,
 }
 
 #[derive(Default)]
 struct Local {
-    /// With its inode, since the program may close it.
-    log: Option<(RawFd, u64)>,
+    log: Option<Log>,
     read_bytes: u64,
-    repeatable_depth: u32,
+    /// How deep each process is in repeatable blocks.
+    depths: BTreeMap<u32, u32>,
     /// Those that the binding has yet to take, if it takes any.
     untaken: Option<Vec<FileEvent>>,
 }
@@ -56,33 +80,92 @@ fn local() -> MutexGuard<'static, Local> {
     lock(LOCAL.get(|_| true, Mutex::default))
 }
 
-impl Local {
-    /// With its length.
-    fn log(&self) -> Option<(BorrowedFd<'static>, u64)> {
-        let (number, inode) = self.log?;
+impl Log {
+    fn inherited() -> Option<Self> {
+        let [pid, number, inode] = inherited_file_log()?;
+        let link = format!("/proc/{pid}/fd/{number}");
+        std::fs::metadata(&link).ok().filter(|it| it.ino() == inode && it.nlink() == 0)?;
+        let flags = OFlags::RDWR | OFlags::APPEND | OFlags::CLOEXEC;
+        Self::keep(rustix::fs::open(link, flags, Mode::empty()).ok()?)
+    }
+
+    /// It outlives `exec`, so that `saltpan exec` can make it for the program that it becomes.
+    fn make() -> Option<Self> {
+        let file = memfd_create("saltpan-files", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
+        let file = file.map(|it| fcntl_dupfd_cloexec(&it, LOWEST_NUMBER).unwrap_or(it)).ok()?;
+        ftruncate(&file, PAGE_BYTES).ok()?;
+        fcntl_add_seals(&file, SealFlags::SHRINK).ok()?;
+        fcntl_setfl(&file, OFlags::APPEND)
+            .and_then(|()| fcntl_setfd(&file, FdFlags::empty()))
+            .ok()?;
+        let (pid, number) = (std::process::id(), file.as_raw_fd());
+        // Files are dated by a coarser clock than the process has.
+        let now_ns = signature(format!("/proc/self/fd/{number}").as_ref()).1;
+        let log = Self::keep(file)?;
+        log.shown
+            .replays_since_ns
+            .store(if environment::may_be_rerun() { now_ns } else { 0 }, SeqCst);
+        let value = format!("{pid}:{number}:{}:{}", log.inode, allocation());
+        environment::pass_on(FILE_LOG_VARIABLE, &value);
+        Some(log)
+    }
+
+    fn keep(file: OwnedFd) -> Option<Self> {
+        let (access, inode) = (ProtFlags::READ | ProtFlags::WRITE, fstat(&file).ok()?.st_ino);
+        // SAFETY: the kernel chooses an address that is free. The file cannot shrink, and stays mapped.
+        let shown = unsafe {
+            let page =
+                mmap(std::ptr::null_mut(), size_of::<Shown>(), access, MapFlags::SHARED, &file, 0);
+            page.ok()?.cast::<Shown>().as_ref()?
+        };
+        Some(Self { number: file.into_raw_fd(), inode, shown })
+    }
+
+    /// With its length. `None` if the program has closed it.
+    fn file(self) -> Option<(BorrowedFd<'static>, u64)> {
         // SAFETY: it is not -1, and is used only if it is still the log.
-        let log = unsafe { BorrowedFd::borrow_raw(number) };
-        fstat(log).ok().filter(|it| it.st_ino == inode).map(|it| (log, it.st_size as u64))
+        let file = unsafe { BorrowedFd::borrow_raw(self.number) };
+        fstat(file).ok().filter(|it| it.st_ino == self.inode).map(|it| (file, it.st_size as u64))
     }
 }
 
-/// Starts the log, if the process may be a rank that is restarted and has the preloaded library by now.
+/// In a restartable job: finds or makes the log, and has the preloaded library write to it once that is
+/// loaded. Call it before the program has threads or children.
 pub fn follow_files() {
-    // The children that it starts from now on must find that too.
-    super::descendants::shown();
-    let Some(interface) = interposer::interface().filter(|_| environment::may_restart()) else {
-        return;
-    };
-    if local().log.is_none()
-        && let number @ 0.. = (interface.start_file_log)()
-    {
-        // SAFETY: the preloaded library keeps it open.
-        let log = unsafe { BorrowedFd::borrow_raw(number) };
-        local().log = fstat(log).ok().map(|it| (number, it.st_ino));
+    if log().is_some() {
+        interposer::interface().inspect(|it| (it.start_file_log)());
     }
 }
 
-/// The uses of files since the last call.
+fn log() -> Option<Log> {
+    let mut local = local();
+    if local.log.is_none() && environment::may_restart() {
+        environment::bind_to_allocation();
+        outputs::note_inherited();
+        local.log = Log::inherited().or_else(Log::make);
+    }
+    local.log
+}
+
+pub(super) fn shown() -> Option<&'static Shown> {
+    log().map(|it| it.shown)
+}
+
+/// This process has joined a team. If another has done so before it, it gets a log of its own.
+pub(super) fn claim() {
+    let take = |it: &Shown| it.pid.compare_exchange(0, std::process::id(), SeqCst, SeqCst).is_ok();
+    if shown().is_some_and(|it| !take(it)) {
+        local().log = Log::make().filter(|it| take(it.shown));
+    }
+    follow_files();
+}
+
+/// The job has skipped all its committed steps, if it has any.
+pub(super) fn end_replay() {
+    shown().inspect(|it| it.replays_since_ns.store(0, SeqCst));
+}
+
+/// The uses of files since the last call, for the process that has joined the team.
 pub fn take_file_events() -> Vec<FileEvent> {
     local().untaken.get_or_insert_default();
     catch_up();
@@ -90,42 +173,52 @@ pub fn take_file_events() -> Vec<FileEvent> {
 }
 
 pub(super) fn mark_repeatable(is_entering: bool) {
-    if let Some((log, _)) = local().log() {
-        let _ = rustix::io::write(log, &[if is_entering { ENTERS[0] } else { LEAVES[0] }, 0]);
+    if let Some((shown, (file, _))) = log().and_then(|it| Some((it.shown, it.file()?))) {
+        let change = |open: u32| open.checked_add_signed(if is_entering { 1 } else { -1 });
+        let _ = shown.open_blocks.fetch_update(SeqCst, SeqCst, change);
+        let mark = char::from(if is_entering { ENTERS } else { LEAVES });
+        let _ = rustix::io::write(file, format!("{mark}{}\0", std::process::id()).as_bytes());
     }
 }
 
 /// Hands the new records to [`outputs`], and keeps them for the binding.
 pub(super) fn catch_up() {
     let mut local = local();
-    let Some((log, end)) = local.log().filter(|it| it.1 > local.read_bytes) else { return };
-    let mut bytes = vec![0; (end - local.read_bytes) as usize];
-    let len = rustix::io::pread(log, &mut bytes[..], local.read_bytes).unwrap_or(0);
+    let start = local.read_bytes.max(PAGE_BYTES);
+    let own = local.log.filter(|it| it.shown.pid.load(SeqCst) == std::process::id());
+    let Some((file, end)) = own.and_then(Log::file).filter(|it| it.1 > start) else { return };
+    let mut bytes = vec![0; (end - start) as usize];
+    let len = rustix::io::pread(file, &mut bytes[..], start).unwrap_or(0);
     // The last record may be only half written.
     let Some(len) = bytes[..len].iter().rposition(|&byte| byte == 0) else { return };
-    local.read_bytes += len as u64 + 1;
+    local.read_bytes = start + len as u64 + 1;
     let free = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    let _ = fallocate(log, free, 0, local.read_bytes);
+    let _ = fallocate(file, free, PAGE_BYTES, local.read_bytes - PAGE_BYTES);
     for record in bytes[..len].split(|&byte| byte == 0) {
-        match record {
-            ENTERS => local.repeatable_depth += 1,
-            LEAVES => local.repeatable_depth = local.repeatable_depth.saturating_sub(1),
-            _ => {
-                let Some(event) = parse(record, local.repeatable_depth > 0) else { continue };
-                outputs::note(&event);
-                if let Some(untaken) = local.untaken.as_mut().filter(|it| it.len() < MAX_UNTAKEN) {
-                    untaken.push(event);
-                }
+        if let [mark @ (ENTERS | LEAVES), pid @ ..] = record {
+            let depth = local.depths.entry(number(pid).unwrap_or(0)).or_default();
+            *depth = if *mark == ENTERS { *depth + 1 } else { depth.saturating_sub(1) };
+            local.depths.retain(|_, depth| *depth > 0);
+        } else if let Some(event) = parse(record, &local.depths) {
+            outputs::note(&event);
+            if let Some(untaken) = local.untaken.as_mut().filter(|it| it.len() < MAX_UNTAKEN) {
+                untaken.push(event);
             }
         }
     }
 }
 
-fn parse(record: &[u8], is_repeatable: bool) -> Option<FileEvent> {
-    let mut fields = record.splitn(4, |&byte| byte == b' ');
-    let mut number = || str::from_utf8(fields.next()?).ok()?.parse::<i64>().ok();
-    let kind = *FileUse::ALL.get(number()? as usize)?;
-    let before = (number()? as u64, number()?);
+fn number<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
+    str::from_utf8(text).ok()?.parse().ok()
+}
+
+fn parse(record: &[u8], depths: &BTreeMap<u32, u32>) -> Option<FileEvent> {
+    let mut fields = record.splitn(5, |&byte| byte == b' ');
+    let kind = *FileUse::ALL.get(number::<usize>(fields.next()?)?)?;
+    let pid = number(fields.next()?)?;
+    let is_repeatable =
+        pid == 0 || [pid, std::process::id()].iter().any(|it| depths.contains_key(it));
+    let before = (number(fields.next()?)?, number(fields.next()?)?);
     let mut path = PathBuf::new();
     for part in Path::new(OsStr::from_bytes(fields.next()?)).components() {
         match part {

@@ -1,8 +1,11 @@
 //! Keeps a job from changing the pool in ways that a restart would repeat, and keeps the ranks of an
 //! earlier attempt from changing it at all. Every begin, commit and change of the process passes here.
+//!
+//! In a restartable job that holds for every process, from its start. One that has not joined the team,
+//! a *worker*, commits nothing of what it reads, so it may read only while its rank's step is open.
 
 use std::cell::Cell;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -12,9 +15,9 @@ use saltpan_proto::team::{Note, TeamCall};
 
 use super::fence::Fence;
 use super::inputs::Aspect;
-use super::rules::{Rules, rules};
+use super::rules::rules;
 use super::seat::Seat;
-use super::{descendants, environment, file_log, inputs, overtaking, pins, targets};
+use super::{environment, file_log, inputs, overtaking, pins, targets};
 use crate::per_process::PerProcess;
 use crate::{
     ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, ErrorKind, Hints, Intent,
@@ -40,6 +43,8 @@ enum Writer {
 #[derive(Default)]
 struct Local {
     writers: HashMap<TxnId, Writer>,
+    /// Those that a worker has opened itself.
+    batches: HashSet<TxnId>,
     seat: Option<Arc<Seat>>,
 }
 
@@ -52,35 +57,76 @@ fn digest(batch: TxnId) -> u64 {
     BuildHasherDefault::<DefaultHasher>::new().hash_one(batch) | 1
 }
 
-/// The rules of the rank that this process is, or works for.
-fn standing() -> &'static Rules {
-    descendants::of_rank().unwrap_or_else(rules)
+fn is_rank() -> bool {
+    rules().rank_pid.load(SeqCst) == std::process::id()
+}
+
+fn is_worker() -> bool {
+    may_restart() && !is_rank()
+}
+
+/// A digest of the batch of the step that this process, or its rank, has open. Zero if there is none.
+fn open_step() -> u64 {
+    match is_worker() {
+        true => file_log::shown().map_or(0, |it| it.step.load(SeqCst)),
+        false => rules().step.load(SeqCst),
+    }
+}
+
+fn is_of_step(batch: TxnId) -> bool {
+    // A worker on another machine cannot see its rank. There, any batch that it is given will do.
+    let is_apart = || file_log::shown().is_none_or(|it| it.pid.load(SeqCst) == 0);
+    digest(batch) == open_step() || is_worker() && is_apart() && !local().batches.contains(&batch)
+}
+
+/// A forked child is not in its parent's blocks.
+fn repeatable_depth() -> u32 {
+    let is_own = rules().repeatable_pid.load(SeqCst) == std::process::id();
+    if is_own { rules().repeatable_depth.load(SeqCst) } else { 0 }
 }
 
 fn is_repeatable() -> bool {
-    [rules(), standing()].iter().any(|it| it.repeatable_depth.load(SeqCst) > 0)
+    let is_rank_in_block = || file_log::shown().is_some_and(|it| it.is_repeatable.load(SeqCst));
+    repeatable_depth() > 0 || is_worker() && (is_rank_in_block() || environment::is_repeatable())
 }
 
-fn change_rules(change: impl FnMut(&Rules)) {
-    [Some(rules()), descendants::shown()].into_iter().flatten().for_each(change);
+/// Lets a rank's workers see its rules.
+fn show() {
+    if let Some(shown) = file_log::shown().filter(|_| is_rank()) {
+        shown.step.store(rules().step.load(SeqCst), SeqCst);
+        shown.is_repeatable.store(repeatable_depth() > 0, SeqCst);
+    }
+}
+
+fn change_depth(by: i32) {
+    let (rules, pid) = (rules(), std::process::id());
+    if rules.repeatable_pid.swap(pid, SeqCst) != pid {
+        rules.repeatable_depth.store(0, SeqCst);
+    }
+    let _ = rules.repeatable_depth.fetch_update(SeqCst, SeqCst, |it| it.checked_add_signed(by));
+    show();
+    file_log::mark_repeatable(by > 0);
 }
 
 /// Until [`end_repeatable`], the program vouches that its changes do no harm if they are made twice,
-/// and that its reads may see later steps then. It applies to all threads, and may be nested.
+/// and that its reads may see later steps then. It applies to all threads, and in a rank to all its
+/// workers. It may be nested.
 pub fn begin_repeatable() {
-    change_rules(|it| _ = it.repeatable_depth.fetch_add(1, SeqCst));
-    file_log::mark_repeatable(true);
+    change_depth(1);
 }
 
 /// Ends the latest [`begin_repeatable`].
 pub fn end_repeatable() {
-    change_rules(|it| _ = it.repeatable_depth.fetch_update(SeqCst, SeqCst, |n| n.checked_sub(1)));
-    file_log::mark_repeatable(false);
+    change_depth(-1);
 }
 
 pub(super) fn note_team(seat: Option<Arc<Seat>>) {
     local().seat = seat;
     HAS_TEAM.store(true, SeqCst);
+    if rules().rank_pid.swap(std::process::id(), SeqCst) != std::process::id() {
+        file_log::claim();
+    }
+    show();
 }
 
 pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
@@ -92,7 +138,7 @@ pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
 
 /// From now on, changes outside a step are refused. Fails if there has been one.
 pub(super) fn start_steps() -> Result<()> {
-    change_rules(|it| it.uses_steps.store(true, SeqCst));
+    rules().uses_steps.store(true, SeqCst);
     match rules().has_changed_outside.load(SeqCst) {
         true => Err(not_repeatable("this program changed the pool before its first step")),
         false => Ok(()),
@@ -100,7 +146,8 @@ pub(super) fn start_steps() -> Result<()> {
 }
 
 pub(super) fn set_step(batch: Option<TxnId>) {
-    change_rules(|it| it.step.store(batch.map_or(0, digest), SeqCst));
+    rules().step.store(batch.map_or(0, digest), SeqCst);
+    show();
 }
 
 /// Whether a transaction of the step has yet to end. The step would commit without its writes.
@@ -115,14 +162,39 @@ fn not_repeatable(what: &str) -> Error {
     ))
 }
 
+fn not_joined(what: &str) -> Error {
+    Reason::NotRepeatable.error(format!(
+        "{what}, in a process of a restartable job that has not joined the team; in a rank, call \
+         `saltpan.team()` first; in another process, use `step.batch` or a named snapshot, or else \
+         `saltpan.repeatable()` or SALTPAN_REPEATABLE=1 if doing it again later does no harm"
+    ))
+}
+
 fn admit(what: &str) -> Result<()> {
-    if !is_repeatable() && !IS_EXEMPT.get() {
-        if standing().uses_steps.load(SeqCst) {
-            return Err(not_repeatable(&format!("this {what} is no part of a step")));
+    if !IS_EXEMPT.get() && !is_repeatable() {
+        let problem = || format!("this {what} is no part of a step");
+        if is_worker() {
+            return Err(not_joined(&problem()));
+        }
+        if may_restart() || is_rank() && rules().uses_steps.load(SeqCst) {
+            return Err(not_repeatable(&problem()));
         }
         rules().has_changed_outside.store(true, SeqCst);
     }
     Ok(())
+}
+
+/// Fails if a restart of the job that has started this launcher would launch another job again.
+pub fn admit_launch() -> Result<()> {
+    environment::fence().filter(|_| may_restart()).map_or(Ok(()), |_| admit("`saltpan run`"))
+}
+
+/// The program reads the newest of something. Fails in a worker, unless a step is open.
+pub fn admit_read(what: &str) -> Result<()> {
+    match is_worker() && watches_reads(None) {
+        true => Err(not_joined(&format!("{what} is read outside the steps"))),
+        false => Ok(()),
+    }
 }
 
 fn may_restart() -> bool {
@@ -133,10 +205,10 @@ fn may_restart() -> bool {
 /// Whether a restart could repeat a read that is made now, with no leave to see newer values. A
 /// version from before this attempt was chosen by the program, which chooses it again.
 fn watches_reads(at: Option<Version>) -> bool {
-    standing().step.load(SeqCst) == 0
+    may_restart()
+        && open_step() == 0
         && !is_repeatable()
         && !IS_EXEMPT.get()
-        && may_restart()
         && at.zip(any_fence()).is_none_or(|(at, fence)| at >= fence.version)
 }
 
@@ -148,7 +220,10 @@ pub fn admit_length_read(
     (at, place): (Option<Version>, Option<u64>),
 ) -> Result<()> {
     let what = || format!("the length of the array {name:?}");
-    if let Some(place) = watched_pin(place) {
+    if at.is_none() && may_restart() {
+        admit_read(&what())?;
+    }
+    if let Some(place) = watched_pin(place)? {
         pins::note_read(place, array, name, &[overtaking::WHOLE])?;
         match place == overtaking::loops() {
             true => inputs::note_value(what(), rows, array.0),
@@ -174,9 +249,10 @@ pub fn admit_attribute_read(
 ) -> Result<()> {
     let what = format!("the attribute {key} of {name:?}");
     let value = inputs::digest(&(name, key, value));
-    if let Some(place) = watched_pin(place).filter(|&place| place != overtaking::loops()) {
+    if let Some(place) = watched_pin(place)?.filter(|&place| place != overtaking::loops()) {
         inputs::check_value(place, (name, Aspect::Attributes), &what, (value, value))?;
     } else if watches_reads(None) {
+        admit_read(&what)?;
         overtaking::note_attribute_read(owner, key)?;
         inputs::note_attribute(what, value);
     }
@@ -185,7 +261,7 @@ pub fn admit_attribute_read(
 
 /// The program has changed an attribute.
 pub fn note_attribute_change((owner, name): (ArrayId, &str), key: &str, value: Option<&str>) {
-    if standing().step.load(SeqCst) != 0 {
+    if open_step() != 0 {
         overtaking::note_attribute_change(owner, key);
     } else if may_restart() {
         inputs::note_own_change(inputs::digest(&(name, key, value)), overtaking::loops());
@@ -225,7 +301,7 @@ pub fn admit_pinned_read(
     ranges: &[(Declared, Hints)],
     txn: &Transaction,
 ) -> Result<()> {
-    let Some(place) = watched_pin(place) else { return Ok(()) };
+    let Some(place) = watched_pin(place)? else { return Ok(()) };
     for (position, ((range, _), opened)) in ranges.iter().zip(txn.ranges()).enumerate() {
         let Intent::Read(index) = &range.intent else { continue };
         let spans = overtaking::spans_read(&range.intent, opened);
@@ -239,8 +315,13 @@ pub fn admit_pinned_read(
 }
 
 /// The place of a snapshot that is read, unless the read has leave to see newer values.
-fn watched_pin(place: Option<u64>) -> Option<u64> {
-    place.filter(|_| !is_repeatable())
+fn watched_pin(place: Option<u64>) -> Result<Option<u64>> {
+    match place.filter(|_| !is_repeatable()) {
+        Some(_) if is_worker() => {
+            Err(not_joined("a nameless snapshot or a dataset from outside the steps is read"))
+        }
+        place => Ok(place),
+    }
 }
 
 /// The program looks up a key of its state that a step has set, or that has no value. Fails if a
@@ -274,7 +355,7 @@ pub(crate) fn begin(
     call: impl FnOnce(BeginOptions) -> Result<Transaction>,
 ) -> Result<Transaction> {
     let writes = ranges.iter().any(|(range, _)| range.intent.writes());
-    if options.batch.is_some_and(|batch| digest(batch) == standing().step.load(SeqCst)) {
+    if options.batch.is_some_and(is_of_step) {
         let txn = call(options).map_err(explain)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
@@ -284,6 +365,9 @@ pub(crate) fn begin(
         return Ok(txn);
     }
     if !writes {
+        if options.at.is_none() {
+            admit_read("an array")?;
+        }
         let txn = call(options).map_err(report)?;
         if watches_reads(options.at) {
             for (position, ((range, _), opened)) in ranges.iter().zip(txn.ranges()).enumerate() {
@@ -305,7 +389,7 @@ pub(crate) fn begin(
     }
     if may_restart() && !IS_EXEMPT.get() {
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
-            if standing().step.load(SeqCst) != 0 {
+            if open_step() != 0 {
                 overtaking::note_range_in_step(&range.intent, opened);
             } else if range.intent.writes() {
                 inputs::note_own_change(opened.array.id.0, overtaking::loops());
@@ -317,6 +401,9 @@ pub(crate) fn begin(
 
 /// Makes the commit of a transaction or a batch conditional on the job's record.
 pub(crate) fn fence_in(pool: &Pool, id: TxnId) {
+    if is_worker() {
+        local().batches.insert(id);
+    }
     if let Some(fence) = fence(pool) {
         local().writers.insert(id, Writer::Fenced(fence));
     }
@@ -342,8 +429,10 @@ pub(crate) fn commit<T>(
 
 /// A transaction has ended.
 pub(crate) fn forget(id: TxnId) {
-    if is_job() {
-        local().writers.remove(&id);
+    if is_job() || may_restart() {
+        let mut local = local();
+        local.writers.remove(&id);
+        local.batches.remove(&id);
     }
 }
 

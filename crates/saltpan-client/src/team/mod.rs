@@ -2,23 +2,23 @@
 //!
 //! A step is a batch. Rank 0 commits it together with a `checkpoint`: the job's progress and every
 //! rank's state. That commit is conditional on the job's `record`, which a launcher changes before it
-//! starts the ranks again. So the ranks of an earlier attempt can commit nothing. The `guard` refuses
-//! what a restart would do twice, and reads that it would answer otherwise (`overtaking`, `pins`, `inputs`).
-//! A restart must also enter the same loops (`trail`), find the same arrays (`targets`), have
-//! the same [`Variables`], and keep what steps have written to files (`outputs`).
+//! starts the ranks again. So the ranks of an earlier attempt can commit nothing.
+//!
+//! Only a job that the user has called restartable is started again (`environment`). In all its
+//! processes, the `guard` refuses changes to the pool that a restart would make twice, and `outputs` does
+//! so for files. A restart must also read the same (`overtaking`, `pins`, `inputs`), enter the same loops
+//! (`trail`), find the same arrays (`targets`), and have the same [`Variables`].
 
 mod channel;
 mod checkpoint;
-mod clearings;
 mod complaints;
-mod descendants;
-mod descriptors;
 mod environment;
 mod exit;
 mod fence;
 mod file_log;
 pub(crate) mod guard;
 mod inputs;
+mod open_files;
 mod outputs;
 mod overtaking;
 mod pins;
@@ -26,6 +26,7 @@ pub mod record;
 mod requeue;
 mod rules;
 mod seat;
+mod step_log;
 mod steps;
 mod table;
 mod targets;
@@ -42,11 +43,14 @@ pub use self::checkpoint::{MAX_STATE_BYTES, State};
 pub use self::complaints::{Complaint, Complaints};
 use self::environment::Origin;
 pub(crate) use self::environment::label;
-pub use self::environment::{may_restart, rank_variables, slurm_step};
+pub use self::environment::{
+    Restarts, asks_for_restarts, check_requeue, may_restart, passed_on, rank_variables, slurm_step,
+};
 pub use self::file_log::{FileEvent, follow_files, take_file_events};
 pub use self::guard::{
-    admit_attribute_read, admit_key_read, admit_length_read, admit_pinned_read, begin_repeatable,
-    end_repeatable, note_attribute_change, note_input, note_own_input, note_pin, watches_inputs,
+    admit_attribute_read, admit_key_read, admit_launch, admit_length_read, admit_pinned_read,
+    admit_read, begin_repeatable, end_repeatable, note_attribute_change, note_input,
+    note_own_input, note_pin, watches_inputs,
 };
 pub use self::inputs::{Pinned, set_pinned};
 pub use self::overtaking::note_key_change;
@@ -77,7 +81,6 @@ impl Team {
             return Ok(team);
         }
         let Origin { rank, team, keeping } = Origin::of_this_process()?;
-        follow_files();
         let size = team.size;
         let mut channel = Channel::join(pool.filter(|_| !keeping.has_launcher()), team, rank)?;
         guard::note_team(channel.seat());
@@ -132,6 +135,11 @@ impl Team {
         let (channel, steps) = &mut *self.calls()?;
         channel.offer(pool);
         steps.begin_loop(channel, count, place)
+    }
+
+    /// Adds a line to the job's log, which is committed with the open step.
+    pub fn log(&self, text: &str) -> Result<()> {
+        self.calls()?.1.log(text)
     }
 
     /// Whether a launcher or Slurm may start the job again.

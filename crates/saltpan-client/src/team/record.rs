@@ -13,6 +13,7 @@ use twox_hash::XxHash3_128;
 use super::checkpoint::{self, Checkpoint};
 pub use super::fence::Fence;
 use super::guard::exempt;
+use super::step_log;
 use crate::{ArrayInfo, ArraySpec, Edit, Error, ErrorKind, NodeId, Pool, Result, Revision};
 
 /// A user keeps this many records. Beyond that, the oldest go if they are finished or [`STALE_S`] old.
@@ -41,8 +42,9 @@ pub struct Plan {
     pub attempt: u32,
     /// The node of each rank.
     pub placement: Vec<NodeId>,
-    /// Whether it has been seen to use steps.
-    pub uses_steps: bool,
+    /// Whether the user has let it be started again. No job of release 0.3 may be.
+    #[serde(default)]
+    pub is_restartable: bool,
     /// Its latest restarts.
     pub restarts: Vec<Restart>,
     /// The restarts in a row with no step committed between them.
@@ -82,7 +84,7 @@ pub enum Phase {
     Running,
     /// Every rank has exited with success.
     Finished,
-    /// It has ended early, and can be carried on.
+    /// It has ended early.
     Stopped {
         /// The exit status.
         status: u8,
@@ -138,12 +140,13 @@ impl Record {
         }
     }
 
-    /// Those of this user's whose names begin so.
-    pub(super) fn list(pool: &Pool, start: &str) -> Result<Vec<Self>> {
-        let arrays = pool.list_tree(&format!("{JOBS_PREFIX}{}", own_uid()), false)?.arrays;
+    /// Those of a user's whose names begin so, the oldest first.
+    pub fn list(pool: &Pool, uid: u32, start: &str) -> Result<Vec<Self>> {
+        let mut arrays = pool.list_tree(&format!("{JOBS_PREFIX}{uid}"), false)?.arrays;
+        arrays.sort_by_key(|array| array.position);
         let names = arrays.iter().map(|it| name_of(&it.spec.name));
         let names = names.filter(|name| name.starts_with(start));
-        names.filter_map(|name| Self::read(pool, name).transpose()).collect()
+        names.filter_map(|name| Self::read_of(pool, uid, name).transpose()).collect()
     }
 
     pub(super) fn parse_own(array: ArrayInfo) -> Result<Self> {
@@ -211,6 +214,11 @@ impl Record {
     pub fn progress(&self, pool: &Pool) -> Result<Progress> {
         exempt(|| Checkpoint::open(pool, self.array.id))?.progress()
     }
+
+    /// The lines that its committed steps have logged, in pieces that may end inside a character.
+    pub fn log(&self, pool: &Pool) -> Result<impl Iterator<Item = Result<Vec<u8>>> + use<>> {
+        step_log::read(exempt(|| Checkpoint::open(pool, self.array.id))?, self.plan.ranks)
+    }
 }
 
 fn name_of(path: &str) -> &str {
@@ -244,6 +252,6 @@ fn json(plan: &Plan) -> String {
     serde_json::to_string(plan).expect("a plan is plain data")
 }
 
-fn own_uid() -> u32 {
+pub(super) fn own_uid() -> u32 {
     rustix::process::geteuid().as_raw()
 }

@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStringExt;
 use saltpan_proto::team::Break;
 
 use super::environment;
-use super::record::{Fence, Phase, Plan, Record, digest, folder_digest};
+use super::record::{Fence, Phase, Plan, Record, digest, folder_digest, own_uid};
 use crate::{Error, ErrorKind, Pool, Reason, Result};
 
 const ADVICE: &str = "give each run of the script its own name in SALTPAN_JOB";
@@ -40,17 +40,27 @@ impl<'a> Run<'a> {
             label: (!label.is_empty()).then(|| digest([label.into()])),
             ranks,
             requeues,
-            uses_steps: true,
+            is_restartable: environment::may_restart(),
             phase: Phase::Running,
             ..Plan::default()
         };
         Ok(Self { pool, job, prefix: format!("{job}.{}.", digest(whole)), plan, is_count_sure })
     }
 
-    /// Takes over the record that this run had before the requeue, if one is plainly its own. It
-    /// refuses nothing, since the program may not use steps at all.
+    /// Takes over the record that this run had before the requeue, if one is plainly its own.
+    /// Fails if the job may not be run again.
     pub fn resume(&self) -> Result<Option<Fence>> {
+        if !self.plan.is_restartable {
+            return environment::check_first_run(self.job).map(|()| None);
+        }
         let records = self.records()?;
+        if records.iter().any(|it| !it.plan.is_restartable && it.plan.requeues < self.plan.requeues)
+        {
+            return Err(Reason::NotRepeatable.error(
+                "before Slurm requeued this job, it made a run without SALTPAN_RESTARTABLE=1, so it is \
+                 not run again; submit it anew",
+            ));
+        }
         self.unfinished(&records).map(|it| self.take(it.name(), Some(it))).transpose()
     }
 
@@ -75,7 +85,7 @@ impl<'a> Run<'a> {
     }
 
     fn records(&self) -> Result<Vec<Record>> {
-        Record::list(self.pool, &format!("{}.", self.job))
+        Record::list(self.pool, own_uid(), &format!("{}.", self.job))
     }
 
     fn is_of_same_command(&self, record: &Record) -> bool {

@@ -1,8 +1,7 @@
 //! What the guard allows now, for the whole process.
 //!
 //! A Python rank may load a C library, which has its own copy of this crate and of its statics. So
-//! the rules lie in a page that each copy finds by its name. The page is private: a forked child
-//! inherits the rules, and no lock.
+//! the rules lie in a page that each copy finds by its name. The page is private, and has no lock.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
@@ -13,7 +12,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap};
 use super::environment;
 
 /// Its number must change with the layout of [`Rules`].
-const PAGE_NAME: &str = "saltpan-job-rules-1";
+const PAGE_NAME: &str = "saltpan-job-rules-2";
 
 /// All zeros is a process that has done nothing yet.
 #[derive(Default)]
@@ -21,6 +20,10 @@ const PAGE_NAME: &str = "saltpan-job-rules-1";
 pub(super) struct Rules {
     /// A digest of the open step's batch.
     pub step: AtomicU64,
+    /// The process that has joined the team. A forked child has not.
+    pub rank_pid: AtomicU32,
+    /// The process that is so deep in repeatable blocks.
+    pub repeatable_pid: AtomicU32,
     pub repeatable_depth: AtomicU32,
     pub uses_steps: AtomicBool,
     pub has_changed_outside: AtomicBool,

@@ -2,6 +2,7 @@
 //! opens the next, and announces that.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use saltpan_proto::codec;
@@ -10,13 +11,13 @@ use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
 use super::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
-use super::environment::Keeping;
+use super::environment::{self, Keeping};
 use super::inputs::{self, Inputs, Opening};
 use super::overtaking::{self, Report, Watch};
 use super::record::{Fence, Phase, Record};
 use super::requeue::Run;
 use super::trail::Trail;
-use super::{exit, guard, outputs};
+use super::{exit, file_log, guard, outputs, step_log};
 use crate::interrupt::WaitLimit;
 use crate::{
     Error, ErrorKind, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId,
@@ -40,12 +41,12 @@ pub struct Step {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Variables {
-    /// Nothing, so the job is not carried on from a committed step.
+    /// Nothing, so the job cannot be restartable.
     #[default]
     Unseen,
     /// The binding compares them after a restart, and expects them to match.
     Checked,
-    /// The binding expects to refuse a restart, so a drain waits for the job.
+    /// The binding expects to refuse a restart, so none is made.
     Changed,
     /// The program has said that its steps keep all that they pass on in the pool or the state.
     Declared,
@@ -54,9 +55,6 @@ pub enum Variables {
 const UNSEEN: &str = "the job cannot be restarted, because its program has not called \
     `saltpan_declare_restartable`; keep all that one step passes to later code in arrays or in \
     `saltpan_set_state`, and call that before the first loop";
-const UNRECORDED: &str = "the job cannot be restarted, because an older release made its steps and did \
-    not record its variables; if no step changes one that is used later, call \
-    `team.declare_restartable()` before the first loop";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Position {
@@ -77,6 +75,7 @@ struct Vote {
     finishes: bool,
     may_restart: bool,
     warning: Option<String>,
+    log: String,
     /// With the rank's trail and inputs.
     state: Vec<u8>,
     report: Report,
@@ -91,14 +90,18 @@ pub(super) struct Steps {
     entered_state: State,
     trail: Trail,
     /// That of the checkpoint from which this process started.
-    first_trail: Option<Trail>,
+    first_trail: Trail,
     /// Why this process may not carry the job on.
     refusal: Option<Error>,
     /// What this rank has yet to have rank 0 say, and what rank 0 has said.
     warning: Option<String>,
     warned: BTreeSet<String>,
-    /// False if a restart would clear a file that steps have written.
-    keeps_files: bool,
+    /// This rank's lines of the open step, and the length of all that are committed.
+    log: String,
+    log_bytes: u64,
+    is_restartable: bool,
+    /// With `--restart-every`: how many more steps this attempt may commit.
+    steps_left: Option<u64>,
     progress: Progress,
     keeping: Keeping,
     /// With the version of the checkpoint that this rank last read or, as rank 0, wrote.
@@ -107,6 +110,8 @@ pub(super) struct Steps {
     /// How many loops with steps this process has entered, and the length of the last.
     loops: u64,
     count: u64,
+    /// Rank 0's last.
+    verdict: Verdict,
     /// Rank 0 has the open step's.
     batch: Option<Transaction>,
     watch: Watch,
@@ -121,21 +126,29 @@ impl Steps {
             committed_state: State::new(),
             entered_state: State::new(),
             trail: Trail::default(),
-            first_trail: Some(Trail::default()),
+            first_trail: Trail::default(),
             refusal: None,
             warning: None,
             warned: BTreeSet::new(),
-            keeps_files: true,
+            log: String::new(),
+            log_bytes: 0,
+            is_restartable: environment::may_restart(),
+            steps_left: environment::restart_every(),
             progress: Progress::default(),
             keeping,
             fence: None,
             position: Position::Outside,
             loops: 0,
             count: 0,
+            verdict: Verdict::default(),
             batch: None,
             watch: Watch::default(),
             opening: Opening::default(),
         };
+        if steps.is_restartable {
+            // If the team is broken, the next round says so.
+            let _ = channel.note(Note::Restartable);
+        }
         let fence = match &steps.keeping {
             Keeping::Launcher { fence, .. } => Some(*fence),
             Keeping::Slurm { job, may_be_requeued: true } => {
@@ -146,6 +159,9 @@ impl Steps {
         if let Some(fence) = fence {
             steps.open_record(channel, fence)?;
             steps.state = steps.committed_state.clone();
+        }
+        if !steps.is_behind() {
+            file_log::end_replay();
         }
         Ok(steps)
     }
@@ -177,6 +193,7 @@ impl Steps {
             exit::set_behind(true);
             (self.committed_state, self.first_trail, seen, notes) =
                 checkpoint.state(channel.rank)?;
+            self.log_bytes = step_log::length(&checkpoint, channel.size)?;
             let (reads, changes) = checkpoint.reads()?;
             let moment = (progress, checkpoint.last_change());
             self.watch = overtaking::restore(reads, changes.unwrap_or_default(), moment)?;
@@ -206,7 +223,19 @@ impl Steps {
 
     /// Whether a launcher or Slurm may start the job again.
     pub fn may_be_restarted(&self) -> bool {
-        self.keeping != Keeping::Nowhere
+        self.is_restartable
+    }
+
+    pub fn log(&mut self, text: &str) -> Result<()> {
+        if !matches!(self.position, Position::Open(_)) {
+            return Err(no_step());
+        }
+        if self.log.len() + text.len() >= step_log::MAX_STEP_BYTES {
+            let problem = "a rank may log 1 MiB in a step; keep larger things in an array";
+            return Err(Error::bad_value(problem));
+        }
+        self.log.extend([text, "\n"]);
+        Ok(())
     }
 
     pub fn warn(&mut self, rank: u32, problem: &str) {
@@ -223,23 +252,26 @@ impl Steps {
         self.refusal.insert(Reason::NotRepeatable.error(problem)).clone()
     }
 
-    /// Fails unless a restart may skip what the job has committed of the loop just entered.
-    fn check_restart(&mut self) -> Result<()> {
-        let problem = match (self.variables, &self.first_trail) {
-            (Variables::Unseen, _) => UNSEEN.into(),
-            (Variables::Checked | Variables::Changed, None) => UNRECORDED.into(),
-            (_, Some(first)) if !self.trail.may_lead_to(first) => format!(
+    /// Fails with why a restartable job may not make the loop that it has just entered, or skip it.
+    fn check_loop(&mut self, rank: u32, has_run: bool) -> Result<(), String> {
+        if self.variables == Variables::Unseen {
+            return Err(UNSEEN.into());
+        }
+        if has_run && !self.trail.may_lead_to(&self.first_trail) {
+            return Err(format!(
                 "the job cannot be restarted, because up to its loop {} the program has entered other \
                  loops than before, or loops of other lengths; enter every loop each time, with the \
                  same length, and leave it to the team to skip what is committed",
                 self.loops
-            ),
-            _ => {
-                exit::set_behind(self.is_behind());
-                return Ok(());
-            }
-        };
-        Err(self.refuse(&problem))
+            ));
+        }
+        outputs::check_outside()?;
+        if has_run && !self.is_behind() {
+            exit::set_behind(false);
+            file_log::end_replay();
+            outputs::resume()?.inspect(|warning| self.warn(rank, warning));
+        }
+        Ok(())
     }
 
     pub fn begin_loop(&mut self, channel: &mut Channel, count: u64, place: u64) -> Result<bool> {
@@ -252,8 +284,6 @@ impl Steps {
         }
         guard::start_steps()?;
         if self.loops == 0 && count > 0 {
-            // If the team is broken, the next round says so.
-            let _ = channel.note(Note::UsesSteps);
             self.claim_record(channel)?;
         }
         let is_over = count == 0 || self.loops < self.progress.loops;
@@ -267,29 +297,14 @@ impl Steps {
         if count > 0 {
             self.trail.enter(place, count);
         }
-        let is_first = count > 0 && self.loops == 1 && channel.rank == 0;
-        if has_run {
-            self.check_restart()?;
-        } else if is_first && self.variables == Variables::Unseen && self.may_be_restarted() {
-            self.warn(0, UNSEEN);
-        }
-        if count > 0 && self.may_be_restarted() {
+        if count > 0 && self.is_restartable {
+            self.check_loop(channel.rank, has_run).map_err(|problem| self.refuse(&problem))?;
             let standing = (has_run, self.is_behind());
             let compared = inputs::end_stretch(&channel.pool()?, self.loops - 1, standing);
             // The loop has been counted, so it cannot be entered again.
             let compared = compared.map_err(|it| self.refusal.insert(guard::report(it)).clone());
-            flush_files();
             if let Some(problem) = compared? {
                 return Err(self.refuse(&problem));
-            }
-            if has_run && !self.is_behind() {
-                share_clearings(channel)?;
-            }
-            if let Some(problem) = outputs::enter_loop(self.loops, is_over) {
-                return Err(self.refuse(&problem));
-            }
-            if let Some(doubt) = (has_run && !is_over).then(outputs::doubt).flatten() {
-                self.warn(channel.rank, &doubt);
             }
         }
         self.position = if is_over { Position::Ended } else { Position::Entered };
@@ -315,7 +330,6 @@ impl Steps {
     }
 
     fn end_loop(&mut self) -> Result<()> {
-        outputs::leave_loop();
         self.position = Position::Outside;
         if self.count > 0 && self.state != self.committed_state {
             return Err(Reason::NotRepeatable.error(
@@ -326,11 +340,11 @@ impl Steps {
     }
 
     pub fn leave_loop(&mut self, channel: &mut Channel) {
-        outputs::leave_loop();
         match self.position {
             Position::Open(step) => {
                 self.position = Position::Abandoned(step.number);
                 guard::set_step(None);
+                outputs::set_in_step(false);
                 channel.leave(None);
                 self.batch = None;
             }
@@ -348,18 +362,20 @@ impl Steps {
         if may_go_on {
             (self.keeping, self.fence, self.position) = (Keeping::Nowhere, None, Position::Outside);
             (self.progress.loops, self.progress.steps) = (self.loops, 0);
+            self.is_restartable = false;
+            self.log.clear();
             exit::set_uncommitted(None);
         }
         may_go_on
     }
 
     fn advance(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
-        self.check_files(channel, finishes)?;
+        self.check_files(channel)?;
         let vote = codec::encode(&self.vote(finishes)?);
         exit::flush_output();
         let votes = channel.exchange(Op::Gather, &vote)?;
-        let (pool, must_leave) =
-            (channel.pool()?, channel.is_draining && self.keeping.has_launcher());
+        let may_move = self.is_restartable && self.keeping.has_launcher();
+        let (pool, must_leave) = (channel.pool()?, channel.is_draining && may_move);
         // A seat is lost with a node that stays away for longer.
         let wait = channel.seat().map(|_| ABSENCE_LIMIT);
         let decide = || {
@@ -379,6 +395,7 @@ impl Steps {
         let step = verdict.batch.map(|batch| Step { number: self.progress.steps, batch });
         self.position = step.map_or(Position::Ended, Position::Open);
         guard::set_step(verdict.batch);
+        outputs::set_in_step(step.is_some());
         exit::set_uncommitted(step.map(|step| step.number));
         if verdict.is_leaving {
             self.position = Position::Abandoned(self.progress.steps);
@@ -391,24 +408,18 @@ impl Steps {
         Ok(())
     }
 
-    /// Takes in the open step's files. Fails if this restart has cleared those of committed steps.
-    fn check_files(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
-        let Position::Open(step) = self.position else { return Ok(()) };
-        if self.may_be_restarted() {
-            flush_files();
-            match outputs::end_step(finishes || step.number + 1 == self.count) {
-                Ok(problem) => {
-                    self.keeps_files = problem.is_none();
-                    problem.inspect(|it| self.warn(channel.rank, it));
-                }
-                Err(problem) => {
-                    self.leave_loop(channel);
-                    exit::set_uncommitted(None);
-                    return Err(self.refuse(&problem));
-                }
-            }
-        }
-        Ok(())
+    /// Fails if the step that ends, or the code before a loop's first, has broken the rules for files.
+    fn check_files(&mut self, channel: &mut Channel) -> Result<()> {
+        let checked = match self.position {
+            Position::Open(_) if self.is_restartable => outputs::end_step(),
+            Position::Entered if self.is_restartable => outputs::check_outside(),
+            _ => Ok(()),
+        };
+        checked.map_err(|problem| {
+            self.leave_loop(channel);
+            exit::set_uncommitted(None);
+            self.refuse(&problem)
+        })
     }
 
     fn vote(&mut self, finishes: bool) -> Result<Vote> {
@@ -431,11 +442,20 @@ impl Steps {
                     }
                 }
                 let place = (self.loops, self.count, self.progress);
-                let may_restart = self.keeps_files
-                    && matches!(self.variables, Variables::Checked | Variables::Declared);
+                let may_restart =
+                    matches!(self.variables, Variables::Checked | Variables::Declared);
                 let (warning, report) = (self.warning.take(), Report::take());
-                let opening = Opening::take();
-                return Ok(Vote { place, finishes, may_restart, warning, state, report, opening });
+                let (opening, log) = (Opening::take(), std::mem::take(&mut self.log));
+                return Ok(Vote {
+                    place,
+                    finishes,
+                    may_restart,
+                    warning,
+                    log,
+                    state,
+                    report,
+                    opening,
+                });
             }
         };
         Err(Error::bad_value(problem))
@@ -449,6 +469,10 @@ impl Steps {
                 votes[0].place.1, votes[rank].place.1
             )));
         }
+        // The open step is thrown away, as by a crash.
+        if self.steps_left == Some(0) && self.batch.take().is_some() {
+            return Ok(Verdict { batch: None, is_leaving: true, ..self.verdict });
+        }
         votes.iter().flat_map(|vote| &vote.warning).for_each(|problem| self.warn(0, problem));
         let reports = Vec::from_iter(votes.iter().map(|vote| &vote.report));
         self.watch.hear(self.loops - 1, &reports)?;
@@ -459,12 +483,21 @@ impl Steps {
             if is_over {
                 (progress.loops, progress.steps) = (progress.loops + 1, 0);
             }
+            let log = String::from_iter(votes.iter().map(|vote| vote.log.as_str()));
             if let Some((fence, _)) = self.fence {
+                let target = (fence.record, batch.id());
                 let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
                 let reads = (&self.watch.past, &self.watch.changes, &self.watch.targets);
-                checkpoint::stage(pool, (fence.record, batch.id()), progress, reads, &states)?;
+                checkpoint::stage(pool, target, progress, reads, &states)?;
+                step_log::stage(pool, target, (votes.len() as u32, self.log_bytes), &log)?;
             }
             self.commit(pool, &batch)?;
+            self.log_bytes += log.len() as u64;
+            self.steps_left = self.steps_left.map(|it| it - 1);
+            // A job with no record has no other place for them.
+            if self.fence.is_none() {
+                let _ = std::io::stdout().write_all(log.as_bytes());
+            }
         } else if progress.steps >= self.count {
             return Err(Reason::NotRepeatable.error(format!(
                 "this loop has {} steps, but had more before the restart; keep its length the same",
@@ -478,14 +511,17 @@ impl Steps {
             self.commit(pool, &batch)?;
             self.opening = opening;
         }
-        // A drain waits for a job that a restart would end.
-        let may_restart = votes.iter().all(|it| it.may_restart) && !self.watch.forbids_restart();
-        let must_leave = must_leave && (may_restart || progress.total_steps == 0);
+        // A job that a restart would end gets none, so a drain waits for it.
+        let forbids_restart = progress.total_steps > 0
+            && (votes.iter().any(|it| !it.may_restart) || self.watch.forbids_restart());
+        let must_leave = must_leave && !forbids_restart;
         if !is_over && !must_leave {
             self.batch = Some(pool.batch()?.into());
         }
         let batch = self.batch.as_ref().map(Transaction::id);
-        Ok(Verdict { progress, count: self.count, batch, is_leaving: !is_over && must_leave })
+        let is_leaving = !is_over && must_leave;
+        self.verdict = Verdict { progress, count: self.count, batch, is_leaving, forbids_restart };
+        Ok(self.verdict)
     }
 
     fn commit(&mut self, pool: &Pool, batch: &Transaction) -> Result<()> {
@@ -527,19 +563,6 @@ fn for_run<T: Serialize + serde::de::DeserializeOwned>(
     from_rank_0(channel, Op::Broadcast { root: 0 }, || {
         work(Run::of_this_process(&pool, job, size)?)
     })
-}
-
-/// One rank may clear a folder for all. Afterwards every rank has run the code before the loop.
-fn share_clearings(channel: &mut Channel) -> Result<()> {
-    let own = codec::encode(&outputs::notices(channel.size));
-    let all = channel.exchange(Op::Allgather, &own)?;
-    all.values().try_for_each(|it| codec::decode(it).map(outputs::hear))
-}
-
-fn flush_files() {
-    if outputs::may_hold_files() {
-        exit::flush_files();
-    }
 }
 
 fn no_step() -> Error {

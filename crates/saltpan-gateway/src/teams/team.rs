@@ -51,7 +51,7 @@ pub(crate) struct SavedTeam {
 /// What the node has heard of the job.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct Notes {
-    uses_steps: bool,
+    is_restartable: bool,
     is_disturbed: bool,
     verdict: Verdict,
     is_invited: bool,
@@ -373,13 +373,13 @@ impl Team {
             self.fail(Break::Mismatch(one, other));
         }
         let (mut notes, broken) = (self.notes.lock(), self.broken.get());
-        notes.uses_steps |= note == Note::UsesSteps;
+        notes.is_restartable |= note == Note::Restartable;
         notes.is_disturbed |= note == Note::Disturbed && broken.is_none();
         broken.cloned().map_or(Ok(()), Err)
     }
 
     pub fn report(&self) -> Report {
-        let Notes { uses_steps, is_disturbed, verdict, heard, .. } = *self.notes.lock();
+        let Notes { is_disturbed, verdict, heard, .. } = *self.notes.lock();
         let (state, incarnation) = self.peers.own_state().unzip();
         Report {
             nonce: self.nonce,
@@ -387,7 +387,6 @@ impl Team {
             is_up: state == Some(NodeState::Up),
             is_draining: state == Some(NodeState::Draining),
             is_drained: state == Some(NodeState::Drained),
-            uses_steps,
             is_disturbed,
             verdict,
             broken: self.broken.get().cloned(),
@@ -519,9 +518,9 @@ impl Team {
         let has_launcher = self.id.spec.join_timeout_ms.is_none();
         sleep(PROMPT_ANSWER).await;
         loop {
-            let Notes { uses_steps, restart_at, .. } = *self.notes.lock();
+            let Notes { is_restartable, restart_at, .. } = *self.notes.lock();
             let may_restart = restart_at.is_some_and(|at| at.elapsed() < ABSENCE_LIMIT);
-            if has_launcher && uses_steps && !may_restart && self.peers.is_down(node) {
+            if has_launcher && is_restartable && !may_restart && self.peers.is_down(node) {
                 return;
             }
             sleep(RETRY_PAUSE).await;

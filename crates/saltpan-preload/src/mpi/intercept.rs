@@ -4,7 +4,7 @@ use std::ffi::c_int;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
-use saltpan_proto::preload::MPI_SETTINGS;
+use saltpan_proto::preload::{MPI_RANK_VARIABLES, MPI_SETTINGS, allocation};
 
 use super::abi::abi;
 use super::arguments::{Arguments, Part, hull};
@@ -20,11 +20,29 @@ use super::status::{self, Statuses};
 use super::temporaries;
 use super::windows::{self, Exposed};
 use crate::next::Next;
-use crate::support::die;
+use crate::support::{die, warn};
 use crate::{client, spans};
 
 /// Stands for a buffer in a view that has nothing to move, so that any use of it would be loud.
 const UNMAPPED: usize = 4096;
+
+/// `saltpan run` starts its ranks apart, so each would have an `MPI_COMM_WORLD` of its own, and its sums
+/// would leave the others out. A rank may still run `mpiexec`, or submit a job that does.
+fn refuse_worlds_of_one() {
+    let text = |name| std::env::var(name).ok();
+    if text("SALTPAN_RANKS").is_some_and(|it| it != "1")
+        && text("SALTPAN_ALLOCATION") == Some(allocation())
+        && MPI_RANK_VARIABLES.into_iter().all(|it| text(it).is_none())
+    {
+        warn(
+            "`saltpan run` cannot start an MPI program of several ranks, since each would be alone in \
+             its MPI_COMM_WORLD; use `mpiexec -n N saltpan exec -- PROGRAM` or srun, or run \
+             `mpiexec -n 1 PROGRAM` in each rank if they are meant to be apart",
+        );
+        // SAFETY: it ends the process, without handlers that might call MPI.
+        unsafe { libc::_exit(1) }
+    }
+}
 
 /// A call that this library stands in front of.
 pub struct Call {
@@ -64,6 +82,7 @@ impl Call {
     }
 
     fn initialize(&self, arguments: &Arguments) -> c_int {
+        refuse_worlds_of_one();
         for (name, value) in MPI_SETTINGS {
             if std::env::var_os(name).is_none() {
                 // SAFETY: no less safe than MPI's own changes to the environment in this call.

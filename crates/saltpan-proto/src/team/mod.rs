@@ -102,8 +102,8 @@ pub enum TeamReply {
 pub enum Note {
     /// Nothing. The answer shows that the node is running.
     Ping,
-    /// It has reached a loop of steps, so the job may be restarted.
-    UsesSteps,
+    /// The job may be restarted.
+    Restartable,
     /// The pool has failed a call since the present step began, for a reason that may pass.
     Disturbed,
     /// Two ranks of the node have made different calls.
@@ -272,8 +272,10 @@ pub struct Verdict {
     /// The batch of the step that begins. If the team breaks, every node has it refused, so that a
     /// paused rank 0 keeps no locks.
     pub batch: Option<TxnId>,
-    /// No step begins, because the ranks wait to be moved off a draining node.
+    /// No step begins, because the ranks wait to be restarted: off a draining node, or as a test.
     pub is_leaving: bool,
+    /// The job has warned that a restart from here would be refused, so none is made.
+    pub forbids_restart: bool,
 }
 
 /// What a node knows of a team.
@@ -287,7 +289,6 @@ pub struct Report {
     pub is_up: bool,
     pub is_draining: bool,
     pub is_drained: bool,
-    pub uses_steps: bool,
     /// See [`Note::Disturbed`].
     pub is_disturbed: bool,
     pub verdict: Verdict,
@@ -309,7 +310,7 @@ pub struct Post {
 pub enum Break {
     #[error("rank {0} has exited; see its output")]
     RankLeft(u32),
-    #[error("node {0} was lost or restarted; `saltpan run` restarts a job that uses steps")]
+    #[error("node {0} was lost or restarted; `saltpan run --restartable` outlives that")]
     NodeLost(NodeId),
     #[error("one rank asked for {0} and another for {1}; all must make the same calls")]
     Mismatch(Op, Op),
