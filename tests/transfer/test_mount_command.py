@@ -15,7 +15,13 @@ PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subproce
 
 
 @pytest.mark.parametrize(
-    ("ending", "status"), [("true", 0), ("exit 7", 7), ("kill $$", 128 + signal.SIGTERM)]
+    ("ending", "status"),
+    [
+        ("true", 0),
+        ("exit 7", 7),
+        ("kill $$", 128 + signal.SIGTERM),
+        ("kill -INT $$", -signal.SIGINT),
+    ],
 )
 def test_the_command_has_the_files_and_its_own_output_and_status(
     stand_ins, pool, tmp_path, ending, status
@@ -53,6 +59,27 @@ def test_a_signal_reaches_the_command_which_can_still_read(stand_ins, pool, tmp_
         server.stdout.readline()
         server.send_signal(number)
         assert (server.communicate(), server.returncode) == ((b"CDF\n", b""), 0)
+
+
+def test_a_terminals_hangup_ends_the_command(stand_ins, tmp_path):
+    terminal, its_end = os.openpty()
+    script = ["sh", "-c", "echo; exec sleep 1000"]
+    command = [
+        "env",
+        "--default-signal=HUP",
+        "setsid",
+        "--ctty",
+        COMMAND,
+        "mount",
+        tmp_path,
+        "--",
+        *script,
+    ]
+    with subprocess.Popen(command, env=stand_ins.env, **PIPES | {"stdin": its_end}) as server:
+        server.stdout.readline()
+        os.close(its_end)
+        os.close(terminal)
+    assert (server.returncode, os.listdir(tmp_path)) == (128 + signal.SIGHUP, [])
 
 
 @pytest.mark.parametrize("is_lost", [True, False], ids=["loss", "control"])

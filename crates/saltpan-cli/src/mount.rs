@@ -122,6 +122,10 @@ fn serve_command(target: &Target, dir: &Path, command: &mut Command) -> Result<(
         bail!("a read through the mount failed, so do not use this command's results: {error}");
     }
     ensure!(has_lasted, "the mount ended before the command did, so do not use its results");
+    if status.signal() == Some(SIGINT) {
+        // Otherwise Ctrl-C would not stop a shell's loop.
+        signal_hook::low_level::emulate_default_handler(SIGINT)?;
+    }
     std::process::exit(status.code().unwrap_or(128 + status.signal().unwrap_or(0)))
 }
 
@@ -140,8 +144,8 @@ fn run_to_its_end(
         if let Some(status) = child.try_wait()? {
             return Ok(status);
         }
-        // The terminal's own signals have reached the command already.
-        let sent = signals.wait().filter(|it| it.si_code <= libc::SI_USER);
+        // The terminal's keys have reached the command already. Its hangup reaches only a session's leader.
+        let sent = signals.wait().filter(|it| it.si_code <= libc::SI_USER || it.si_signo == SIGHUP);
         for signal in sent.filter_map(|it| Signal::from_named_raw(it.si_signo)) {
             let _ = kill_process(Pid::from_child(&child), signal);
         }
