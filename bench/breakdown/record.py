@@ -101,13 +101,17 @@ def run_phase(phase: str, options: argparse.Namespace, workload: list[str]) -> d
     # The reference works on plain memory, which a node's cap would not hold.
     launcher = [] if phase == "reference" else shlex.split(options.launcher)
     first = options.node * RANKS_PER_NODE
-    size = ["--size", str(options.nodes * RANKS_PER_NODE), *workload]
+    size = str(options.nodes * RANKS_PER_NODE)
+
+    def start(job: str, rank: int) -> Rank:
+        command = [*launcher, "saltpan", "bench", "rank", job, *workload]
+        if not options.team:
+            return Rank([*command, "--rank", str(rank), "--size", size], job, rank)
+        place = [f"PMI_RANK={rank}", f"PMI_SIZE={size}", f"PMI_JOBID={job}", "SALTPAN_JOIN_WAIT=120"]
+        return Rank(["env", *place, *command, "--team"], job, rank)
+
     before, times_ms = machine_counters(options.pid, options.flash), []
-    ranks = [
-        Rank([*launcher, "saltpan", "bench", "rank", job, "--rank", str(rank), *size], job, rank)
-        for job in PHASES[phase]
-        for rank in range(first, first + RANKS_PER_NODE)
-    ]
+    ranks = [start(job, first + place) for job in PHASES[phase] for place in range(RANKS_PER_NODE)]
     while time.time() < options.deadline and not all(rank.has_exited() for rank in ranks):
         times_ms.append(round((time.time() - before["at"]) * 1000))
         for rank in ranks:
@@ -130,6 +134,7 @@ def main() -> None:
     parser.add_argument("--out", required=True)
     parser.add_argument("--flash", default="/var/tmp", help="a folder on the node's disk")
     parser.add_argument("--launcher", default="", help="such as 'saltpan exec --node 0 --'")
+    parser.add_argument("--team", action="store_true", help="meet as a team, with a step a sweep")
     parser.add_argument("--hertz", type=float, default=50)
     parser.add_argument(
         "--limit", type=float, default=3600, help="seconds, after which it gives up"
@@ -137,6 +142,7 @@ def main() -> None:
     options, workload = parser.parse_known_args()
     options.deadline = time.time() + options.limit
     record: dict[str, Any] = {"node": options.node, "host": os.uname().nodename, "phases": {}}
+    record["team"] = options.team
     # One node asks for everyone's counters, on a thread so as not to hold its ranks up.
     with ThreadPoolExecutor(1) as asker:
         for phase in PHASES:

@@ -50,7 +50,7 @@ def sweeps_of(records: list[Json], phase_name: str, job: str) -> list[list[Turn]
             start, *middle, finish = rank["events"]
             whole = {"sweep": 0, "begun": start["at"], "computed": finish["at"], "at": finish["at"]}
             for it in middle or [whole]:
-                done = it["computed"] if job == "clustering" else it["at"]
+                done = it["computed"] if job == "clustering" or record.get("team") else it["at"]
                 turn = Turn(node, it["begun"], it["computed"], it["at"], done, rank, phase)
                 sweeps[it["sweep"]].append(turn)
     return [sweeps[number] for number in sorted(sweeps)]
