@@ -36,7 +36,7 @@ def diff(pool: Pool, one: str, other: str) -> Iterator[str]:
 
 def _members(snapshot: Snapshot, top: str) -> dict[str, Array | Group]:
     """By their paths below `top`, whose own is empty."""
-    members = [*snapshot.values(), *map(snapshot.open_group, snapshot.groups)]
+    members: list[Array | Group] = [*snapshot.values(), *map(snapshot.open_group, snapshot.groups)]
     return {each.name.removeprefix(top).lstrip("/"): each for each in members}
 
 
