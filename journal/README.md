@@ -5,6 +5,17 @@ wrong guesses. An entry describes the code as it was then; [docs/](../docs/archi
 as it is. Raw figures are in [bench/results](../bench/results). A study that an entry names and that is no longer in
 the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`.
 
+## Rules that replaced guesses
+
+| Entry | The question |
+|---|---|
+| [restarts-by-consent](restarts-by-consent.md) | Which jobs are run again, and how is a mistake refused before it does harm? |
+| [one-key-for-each-dimension](one-key-for-each-dimension.md) | Which steps of two files are the same? |
+| [repeats-by-labels-and-keys](repeats-by-labels-and-keys.md) | How does the pool know an append that Dask makes again? |
+| [changes-to-copies](changes-to-copies.md) | What becomes of a change to a pickled write view, or to an attribute's value? |
+| [one-rule-for-the-mount](one-rule-for-the-mount.md) | How does no reader of a mounted file carry on after a failed read? |
+| [rights-follow-ids](rights-follow-ids.md) | Who may read a deleted array, and how does the pool know a view's holder? |
+
 ## Transactions and the directory
 
 | Entry | The question |
@@ -140,6 +151,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [xarray-writes](xarray-writes.md) | How do we stop finding wrong values in the conversions for xarray? |
 | [stand-ins-and-status](stand-ins-and-status.md) | How do `up` and `status` avoid hopeful answers? |
 | [drains-and-programs](drains-and-programs.md) | Which programs does a drain wait for, and which may go on writing? |
+| [cgroup-v2](cgroup-v2.md) | How does an ordinary user get capped stand-ins under systemd, and how is that tested? |
 | [slurm](slurm.md) | What did the Slurm files do under a real Slurm? |
 | [job-reports](job-reports.md) | How does a user learn what a job cost, and an operator whose lock it is? |
 | [key-rotation](key-rotation.md) | How does the key change while the pool runs? |
@@ -177,6 +189,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
 | [site-day](site-day.md) | How is a day of forty users and four faults run and checked, and what did it find? |
 | [baseline](baseline.md) | What did the first complete version take? |
+| [where-the-time-goes](where-the-time-goes.md) | How far is the campaign from the hardware's limit, on 8 nodes and on 495, and what does it wait for? |
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
 | [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
 | [separate-machines-0.3](separate-machines-0.3.md) | Does a sweep fill the wire, and do 32,768 ranks on 512 nodes commit within 2 s? |
@@ -758,7 +771,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [JOB10](bug-JOB10-large-allreduce.md) | A large `allreduce` got a rank killed |
 | [JOB11](bug-JOB11-replaced-launcher.md) | A job stopped when a launcher died and another took its place |
 | [KN1](bug-KN1-map-and-shared-objects.md) | The check missed `map` and `b = a` |
-| [KN5](bug-KN5-append-lands-as-its-computation-fails.md) | A delayed append landed as its computation failed (partly open) |
+| [KN5](bug-KN5-append-lands-as-its-computation-fails.md) | A delayed append landed as its computation failed |
 | [KN5](bug-KN5-repeated-task-appends-twice.md) | A task that Dask ran again appended twice |
 | [KN6](bug-KN6-groups-that-read-in-two-ways.md) | An upgrade changed what readers got of a subgroup |
 | [KN7](bug-KN7-chained-assignment.md) | `a[0][1] = 5` was lost |
@@ -828,7 +841,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [XR14](bug-XR14-dask-write-stalls.md) | A Dask write stalled for a minute on a dead node |
 | [XR22](bug-XR22-export-lacks-unlisted-coordinates.md) | One variable was exported without the coordinates that its neighbours list |
 | [LBL1](bug-LBL1-partition-is-refused.md) | A stored text could not be split |
-| [LBL2](bug-LBL2-repeat-makes-new-appends.md) | A repeated task appended twice through new tasks (partly open) |
+| [LBL2](bug-LBL2-repeat-makes-new-appends.md) | A repeated task appended twice through new tasks |
 | [LBL3](bug-LBL3-ids-and-counts-are-overwritten.md) | A new variable or a region overwrote stations' ids and counts |
 | [LBL4](bug-LBL4-missing-bounds-in-a-model-calendar.md) | Missing bounds were refused or filled in |
 | [LBL5](bug-LBL5-unsigned-mark-is-refused.md) | `_Unsigned` bytes took no masked values |
@@ -863,7 +876,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC29](bug-REC29-delayed-write-across-a-rebuild.md) | A delayed write succeeded without the chunks that a rebuild had lost |
 | [TOL9](bug-TOL9-restored-zeros-are-relabelled.md) | A tile relabelled zeros that a backup had restored |
 | [TOL10](bug-TOL10-restored-template-cannot-be-filled.md) | A restored template's coordinate could not be filled in |
-| [TOL16](bug-TOL16-restore-into-an-older-copy.md) | A variable was restored under the labels of an older copy of its pool (partly open) |
+| [TOL16](bug-TOL16-restore-into-an-older-copy.md) | A variable was restored under the labels of an older copy of its pool |
 | [ADM6](bug-ADM6-shards-of-another-history.md) | The shards of a history that was given up were never freed |
 | [APP1](bug-APP1-batch-by-its-id.md) | A rerun task committed its batch twice |
 | [APP11](bug-APP11-a-worker-partly-cut-off.md) | A Dask worker whose node was partly cut off failed the computation |
@@ -886,7 +899,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [DSF2](bug-DSF2-close-steps-were-merged.md) | Close steps were merged as round-off |
 | [DSF3](bug-DSF3-hours-of-different-days-were-merged.md) | Hours of different days were merged |
 | [DSF4](bug-DSF4-missing-dates-refused.md) | Missing dates could not be appended to a time that names no calendar |
-| [FIL3](bug-FIL3-killed-mount.md) | A killed mount left libnetcdf with zeros or stale values (fixed in part) |
+| [FIL3](bug-FIL3-killed-mount.md) | A killed mount left libnetcdf with zeros or stale values |
 | [FIL8](bug-FIL8-partition-by-column-and-row.md) | Tiles whose `partition` gives a column and a row were refused |
 | [HIS2](bug-HIS2-the-schedulers-node.md) | The loss of the Dask scheduler's node failed computations on healthy nodes |
 | [JOB30](bug-JOB30-cached-inputs.md) | A job that cached 300 inputs was refused |
@@ -894,13 +907,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [KN12](bug-KN12-an-opener-with-a-new-name.md) | An opener with a new name waited for its own batch |
 | [KN20](bug-KN20-nested-groups-in-protobuf.md) | Nested groups in a Raft message overflowed a voter's stack |
 | [KN21](bug-KN21-overload-refused-begins.md) | An overloaded directory refused begins |
-| [KN47](bug-KN47-listings-and-compiled-reads.md) | Listings and the reads of compiled code were not checked (partly open) |
+| [KN47](bug-KN47-listings-and-compiled-reads.md) | Listings and the reads of compiled code were not checked |
 | [KN7](bug-KN7-rows-of-a-loop.md) | `for row in a: row[:] = 1` was lost |
 | [LBL12](bug-LBL12-truncation-leaves-ragged-counts.md) | A truncation left counts that referred to samples which were gone |
-| [LBL2](bug-LBL2-subtasks.md) | A repeated task's subtasks appended again (partly open) |
+| [LBL2](bug-LBL2-subtasks.md) | A repeated task's subtasks appended again |
 | [LBL9](bug-LBL9-last-worker-waits.md) | The last Dask worker did not wait for its node |
 | [LNC11](bug-LNC11-snapshot-of-a-new-array.md) | A snapshot gave an array that was made anew |
-| [LNC2](bug-LNC2-files-of-compiled-code.md) | Compiled code cleared the output of committed steps (partly open) |
+| [LNC2](bug-LNC2-files-of-compiled-code.md) | Compiled code cleared the output of committed steps |
 | [LNC8](bug-LNC8-long-messages.md) | Long messages got ranks killed (partly open) |
 | [LNC9](bug-LNC9-attributes-that-come-and-go.md) | A restart mixed old and new attributes |
 | [MNT3](bug-MNT3-scattered-reads.md) | Point series fetched a mounted file once each |
@@ -919,7 +932,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [RBK2](bug-RBK2-jobs-failed-on-a-resumed-machine.md) | Jobs failed on a machine that Slurm had just resumed |
 | [RBK3](bug-RBK3-handed-over-writes-were-not-topped-up.md) | Drains ignored a written view that had outlived a restart |
 | [RBK4](bug-RBK4-healthy-ignored-open-writes.md) | `healthy` ignored writes that were not committed |
-| [RBK5](bug-RBK5-undone-rename-joins-two-arrays.md) | An undone rename leaves two arrays joined (open) |
+| [RBK5](bug-RBK5-undone-rename-joins-two-arrays.md) | An undone rename leaves two arrays joined |
 | [RBK6](bug-RBK6-going-back-deleted-the-directory.md) | The documented way back from a failed upgrade deleted the directory |
 | [RBK8](bug-RBK8-a-drive-died-in-an-idle-pool.md) | A drive that died in an idle pool counted as copies for five minutes |
 | [RBK9](bug-RBK9-no-room-for-the-handover.md) | A clean restart with a full first drive killed the node's programs |
@@ -956,11 +969,11 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [APP7](bug-APP7-failed-reads-ended-a-job.md) | A job ended when one node's reads failed (fixed in part) |
 | [ARR1](bug-ARR1-counts-and-dates-of-writing.md) | A date of writing hid a restart's repeats |
 | [ARR2](bug-ARR2-cold-starts-of-one-step-a-file.md) | A date that two cold starts shared was stored twice |
-| [ARR3](bug-ARR3-names-refused-or-misordered.md) | Well-ordered names were refused, and others are misordered (fixed in part) |
-| [ARR4](bug-ARR4-named-appends-of-a-count.md) | Named appends of "seconds since start" lost their labels (fixed in part) |
+| [ARR3](bug-ARR3-names-refused-or-misordered.md) | Well-ordered names were refused, and others are misordered |
+| [ARR4](bug-ARR4-named-appends-of-a-count.md) | Named appends of "seconds since start" lost their labels |
 | [ARR6](bug-ARR6-the-whole-pool-as-a-tree.md) | `open_datatree("/")` raised `NotFound` |
 | [ARR9](bug-ARR9-a-count-merged-other-days.md) | A count from an event merged different days again |
-| [CHK10](bug-CHK10-a-twin-took-an-arrays-snapshots.md) | A restored twin takes over an array's snapshots (open) |
+| [CHK10](bug-CHK10-a-twin-took-an-arrays-snapshots.md) | A restored twin takes over an array's snapshots |
 | [DRN1](bug-DRN1-second-drain-under-a-new-leader.md) | A new leader ended a second drain under a reader |
 | [DRN2](bug-DRN2-status-did-not-name-the-protocol.md) | `status` did not name another protocol as the cause |
 | [DSF5](bug-DSF5-patterns-and-parallel-opening.md) | A forgotten name dropped files, and `parallel=True` found no dataset (fixed in part) |
@@ -969,7 +982,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [JOB50](bug-JOB50-launchers-took-turns.md) | Two launchers took a job from each other until it ended |
 | [JOB51](bug-JOB51-launcher-without-a-node.md) | A launcher without a node waited for ever, or reported success |
 | [KN14](bug-KN14-restart-while-ranks-fetch-their-memory.md) | A restart broke a team whose ranks were fetching their shared memory (fixed in part) |
-| [KN5](bug-KN5-veto.md) | A delayed write landed after `compute` had raised on a cluster (fixed in part) |
+| [KN5](bug-KN5-veto.md) | A delayed write landed after `compute` had raised on a cluster |
 | [LDR1](bug-LDR1-chmod-missed-an-unfreed-group.md) | `chmod` just after a large restore left snapshots open |
 | [LDR2](bug-LDR2-parts-starved-a-batchs-end.md) | Parts that kept coming starved a batch's end |
 | [LDR3](bug-LDR3-steps-went-on-after-a-failed-backup.md) | The runbook's steps went on after a failed backup |
@@ -978,33 +991,33 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [LOG2](bug-LOG2-a-restart-at-a-full-share.md) | A clean restart killed a program whose user had filled their share of the flash |
 | [LOG3](bug-LOG3-frozen-pool-ended-a-job.md) | A job ended after all its pool's nodes were paused |
 | [OPR1](bug-OPR1-backup-kept-a-groups-former-owner.md) | A backup of a snapshot gave a group back to its former owner |
-| [OPR2](bug-OPR2-old-jobs-over-restored-arrays.md) | A job of 0.3.0 is carried on over a restored array (open) |
+| [OPR2](bug-OPR2-old-jobs-over-restored-arrays.md) | A job of 0.3.0 is carried on over a restored array |
 | [OPR3](bug-OPR3-a-reused-name-inherited-an-unfreed-group.md) | What took a large deleted group's name inherited its snapshots |
 | [OPR4](bug-OPR4-healthy-with-full-drives.md) | `status` says `healthy` while other files fill the drives (open) |
-| [OPR5](bug-OPR5-a-restore-showed-a-new-owner-old-values.md) | A restore showed a new owner old values (open for restores in place) |
-| [OPR6](bug-OPR6-a-new-owners-write-opens-old-versions.md) | A new owner's first write opens old versions (open) |
-| [OPR7](bug-OPR7-a-rewrite-is-taken-for-a-restore.md) | A rewrite is taken for a restore (open) |
+| [OPR5](bug-OPR5-a-restore-showed-a-new-owner-old-values.md) | A restore showed a new owner old values |
+| [OPR6](bug-OPR6-a-new-owners-write-opens-old-versions.md) | A new owner's first write opens old versions |
+| [OPR7](bug-OPR7-a-rewrite-is-taken-for-a-restore.md) | A rewrite is taken for a restore |
 | [OPR8](bug-OPR8-old-libraries-were-accepted.md) | Programs of an earlier build were not turned away |
 | [PRG10](bug-PRG10-steps-that-the-launcher-missed.md) | A job with committed steps was said to have begun none |
-| [PRG11](bug-PRG11-workers-of-a-rank.md) | A rank's workers escaped its rules (partly open) |
+| [PRG11](bug-PRG11-workers-of-a-rank.md) | A rank's workers escaped its rules |
 | [PRG3](bug-PRG3-thread-in-sigwait.md) | A thread that was in `sigwait` died at its first fault (fixed in part) |
 | [PRG4](bug-PRG4-overwritten-outputs.md) | A restart overwrote the output of committed steps |
-| [PRG5](bug-PRG5-buffered-and-mapped-outputs.md) | Output that had not moved a file's date was lost (partly open) |
+| [PRG5](bug-PRG5-buffered-and-mapped-outputs.md) | Output that had not moved a file's date was lost |
 | [PRG6](bug-PRG6-folder-cleared-by-another-rank.md) | One rank cleared the output of another |
 | [PRG7](bug-PRG7-own-output-taken-for-an-input.md) | A job's own output was taken for a changed input (open) |
-| [PRG8](bug-PRG8-false-alarms-about-outputs.md) | False alarms about output files (partly open) |
+| [PRG8](bug-PRG8-false-alarms-about-outputs.md) | False alarms about output files |
 | [PRG9](bug-PRG9-scattered-array-updated-twice.md) | A repeated task updated twice through a scattered array |
 | [RBK7](bug-RBK7-last-machine-drained.md) | A team job failed when its last machine was drained |
 | [REC30](bug-REC30-a-batch-ended-beside-its-append.md) | A batch that ended beside its append missed a write to the appended rows |
 | [RST1](bug-RST1-shorter-file-of-an-uncommitted-step.md) | A file that an uncommitted step left shorter counted as lost |
 | [RST2](bug-RST2-listing-exempted-by-an-unlisted-name.md) | A name that a listing never has exempted it |
 | [RST3](bug-RST3-input-made-by-an-earlier-step.md) | An input that an earlier step made was never compared |
-| [RST4](bug-RST4-steps-that-go-back-to-a-record.md) | A step that first goes back to an earlier record is refused (open) |
-| [RST5](bug-RST5-records-written-outside-the-steps.md) | A record after a skipped loop overwrote the steps' (partly open) |
+| [RST4](bug-RST4-steps-that-go-back-to-a-record.md) | A step that first goes back to an earlier record is refused |
+| [RST5](bug-RST5-records-written-outside-the-steps.md) | A record after a skipped loop overwrote the steps' |
 | [RST8](bug-RST8-file-put-away-under-another-name.md) | A file that was put away counted as lost |
 | [USE1](bug-USE1-in-place-operator-on-a-handle.md) | `temp -= climatology` wrote nothing |
 | [USE3](bug-USE3-pattern-of-several-groups.md) | `--from-name` ordered files by the last of several groups |
-| [USE4](bug-USE4-fromfile-ignores-errors.md) | `np.fromfile` gives values for a mounted file's lost bytes (open) |
+| [USE4](bug-USE4-fromfile-ignores-errors.md) | `np.fromfile` gives values for a mounted file's lost bytes |
 | [USE5](bug-USE5-counts-since-an-event.md) | "minutes since simulation start" made different days one step |
 | [USE6](bug-USE6-counter-of-longer-strides.md) | A counter of 0, 24, 48 hid a repeated date |
 | [USE7](bug-USE7-names-out-of-order.md) | `--from-name` put 0.5 before 0.25 |
@@ -1015,11 +1028,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [XR46](bug-XR46-masks-in-deques-and-attributes.md) | A deque, an attribute or a fill value stored what was under a mask |
 | [XR47](bug-XR47-setdefault-overwrote.md) | `attrs.setdefault` overwrote another handle's value |
 | [XR48](bug-XR48-create-gave-another-array.md) | `create` gave the array that had replaced its own |
-| [END](bug-END-imports-that-misread-labels.md) | Imports that misread labels (open) |
+| [END](bug-END-imports-that-misread-labels.md) | Imports that misread labels |
+| [A part's error](bug-a-parts-error-ended-its-batch.md) | A batch's end raised the error of a part |
 | [FIN3](bug-FIN3-a-lost-abort-gives-a-deadlock.md) | A lost abort gives its thread a false `Deadlock` (open) |
 | [REC31](bug-REC31-a-copy-captures-a-node-that-lacks-members.md) | A copy captures a node that lacks some members |
 | [REC32](bug-REC32-a-returning-voter-waited-to-join.md) | A voter that came back from a history that was given up did not join |
-| [ARR8](bug-ARR8-a-repeated-task-fails-an-import.md) | A repeated Dask task fails an import (open) |
+| [ARR8](bug-ARR8-a-repeated-task-fails-an-import.md) | A repeated Dask task fails an import |
 
 The designs and checks that several of them share:
 

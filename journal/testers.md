@@ -59,13 +59,7 @@ Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JO
 
 Each was seen once, or comes from reading.
 
-- `git describe --dirty` makes a work tree an input of a job.
-- `attrs["h"].append(x)` changes only a copy. A custom sequence class drops masks. A Dask actor's append is repeated when its parent task is retried.
-- Computing a copy of a failed delayed write at once sometimes raises `Unavailable`.
-- Appending another NEMO tile that has no coordinates is accepted with a general warning.
-- With two million Python objects, a step that leaves a new file open took 222 ms, against 1.5 ms before files were looked for.
 - `doctor` may pass a dead XFS drive. Without the systemd unit, an unmounted drive's folder is made again on the root file system. A node whose drives have all failed still counts as capacity.
-- A backup of the whole pool has no job records, so `--name` probably starts a job again after its restore.
 - `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
 - A threaded C program that forks was once killed for memory, on a node of 256 MiB under faults.
 - A clean restart may lose a written view's last bytes if the whole pool's flash is full.
