@@ -67,7 +67,8 @@ def check_not_given_up() -> None:
 def cluster_of_task() -> tuple[str, str]:
     """The id of the scheduler for which this thread works, and the address of its worker."""
     if (worker := _responsible_worker()) not in _SCHEDULER_IDS:
-        _SCHEDULER_IDS[worker] = _call(worker, "identity")["id"]
+        own = _own_scheduler(worker)  # In a forked child, its `identity` may raise.
+        _SCHEDULER_IDS[worker] = own.id if own else _call(worker, "identity")["id"]
     return _SCHEDULER_IDS[worker], worker.address
 
 
