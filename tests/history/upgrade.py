@@ -1,12 +1,11 @@
 """One record that spans an upgrade: load and faults under an old release, and then under this one.
 
 The old pool ends with every node killed under load, so commits are in doubt across the upgrade.
-Where the nodes need `saltpan upgrade`, each one's is killed at a random moment, and repeated.
+Each node's `saltpan upgrade` is killed at a random moment, and repeated.
 """
 
 import argparse
 import contextlib
-import shutil
 import signal
 import subprocess
 import sys
@@ -76,7 +75,7 @@ class Upgrader(Nemesis):
         self.stop_old_clients()
         if self._args.release_0_2:
             self._checkpoint_under_0_2()
-            self._convert()
+        self._convert()
         cluster.command = self._new_command
         cluster.start(*cluster.nodes)
 
@@ -97,8 +96,10 @@ class Upgrader(Nemesis):
         """Nodes that stop together may need each other's checkpoints, so each gets them all."""
         cluster, others = self._cluster, []
         for node in cluster.nodes:
-            checkpoint = cluster.flash(node) / "directory" / "checkpoint"
-            others += ["--checkpoint", shutil.copy(checkpoint, cluster.dir / f"{node}.checkpoint")]
+            copy = cluster.dir / f"{node}.checkpoint"
+            command = [self._new_command, "upgrade", "--config", cluster._config(node)]
+            subprocess.run([*command, "--save-checkpoint", copy], check=True)
+            others += ["--checkpoint", copy]
         for config in map(cluster._config, cluster.nodes):
             command = [self._new_command, "upgrade", "--config", config, *others]
             with contextlib.suppress(subprocess.TimeoutExpired):
@@ -106,7 +107,8 @@ class Upgrader(Nemesis):
                     command, capture_output=True, timeout=self._draw.uniform(0.005, 0.08)
                 )
             subprocess.run(command, check=True)
-            config.write_text(config.read_text() + _SETTING_OF_FORMAT_8)
+            if self._args.release_0_2:
+                config.write_text(config.read_text() + _SETTING_OF_FORMAT_8)
 
 
 def main() -> int:

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use saltpan_node::{Config, KEPT, Upgrade};
+use saltpan_node::{Config, Upgrade};
 
 use crate::standin::StandIns;
 use crate::target::Target;
@@ -14,9 +14,12 @@ pub struct UpgradeArgs {
     /// On real machines: this stopped node's configuration. Run it on each of them
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Copies of the other voters' `directory/checkpoint`, if this one stopped amid commits
+    /// The other voters' checkpoints, if this one stopped amid commits
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "config")]
     checkpoint: Vec<PathBuf>,
+    /// Write this node's checkpoint to a new file, for another's --checkpoint, and change nothing
+    #[arg(long, value_name = "FILE", requires = "config", conflicts_with_all = ["checkpoint", "accept_group", "dry_run"])]
+    save_checkpoint: Option<PathBuf>,
     /// Go on although this group's attributes depended on which name a reader opened
     #[arg(long, value_name = "NAME")]
     accept_group: Vec<String>,
@@ -38,6 +41,9 @@ pub fn run(target: &Target, args: &UpgradeArgs) -> Result<()> {
             (pool.nodes, lock)
         }
     };
+    if let Some(file) = &args.save_checkpoint {
+        return Upgrade::save_checkpoint(&nodes[0], file);
+    }
     let Some(upgrade) = Upgrade::plan(&nodes, &args.checkpoint)? else {
         println!("nothing to upgrade: this release starts every node here as it is");
         return Ok(());
@@ -50,9 +56,10 @@ pub fn run(target: &Target, args: &UpgradeArgs) -> Result<()> {
         println!("nothing was changed; run it without --dry-run to upgrade");
         return Ok(());
     }
+    let kept = Vec::from_iter(upgrade.kept_folders()).join("/ or ");
     upgrade.carry_out()?;
     println!(
-        "upgraded {nodes}. Start the pool once every node is; each keeps its old files in {KEPT}/"
+        "upgraded {nodes}. Start the pool once every node is; each keeps its old files in {kept}/"
     );
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use raft::prelude::{Entry, EntryType};
 use saltpan_directory::{Directory, Replay};
 use saltpan_proto::directory::{Command, Membership, NodeState};
-use saltpan_proto::{Error, NodeId, PoolId, Result, Version, codec};
+use saltpan_proto::{Error, NodeId, PoolId, Result, Version, schema};
 use saltpan_runtime::Disk;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -118,7 +118,7 @@ pub(crate) async fn settle(
 
 /// The members that a log knows of. The node's view may lack them, if the log was put here by hand.
 fn members_in(contents: Contents) -> Result<Membership> {
-    let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
+    let mut directory: Directory = schema::decode(&contents.snapshot.directory)?;
     apply_all(&mut directory, &contents.entries);
     Ok(directory.membership().clone())
 }
@@ -193,7 +193,7 @@ async fn write_new_epoch(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreEr
 /// Puts the new epoch in the node's view, and so in its messages.
 async fn announce(shared: &Shared, contents: &Contents) -> Result<(), StoreError> {
     let RaftSnapshot { position, voter_set, directory } = &contents.snapshot;
-    let directory: Directory = codec::decode(directory).map_err(std::io::Error::other)?;
+    let directory: Directory = schema::decode(directory).map_err(std::io::Error::other)?;
     if shared.view.lock().committed.epoch() < position.epoch() {
         shared.view.lock().change_history(0, voter_set.lineage.clone(), *position);
     }
@@ -217,7 +217,7 @@ pub(crate) fn new_epoch(
     let mut start = seen.max(contents.last()).next_epoch(node).ok_or_else(|| {
         Error::bad_value("this directory has been rebuilt too often; export to a new pool")
     })?;
-    let mut directory: Directory = codec::decode(&contents.snapshot.directory)?;
+    let mut directory: Directory = schema::decode(&contents.snapshot.directory)?;
     let (certain, tail) = split(contents, seen);
     apply_all(&mut directory, certain);
     let mut replay = Replay::new(directory);
@@ -241,7 +241,7 @@ fn apply_all(directory: &mut Directory, entries: &[Entry]) {
 
 fn commands_in(entries: &[Entry]) -> impl Iterator<Item = (Version, Command, u64)> {
     let normal = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
-    normal.filter_map(|entry| match codec::decode(&entry.data) {
+    normal.filter_map(|entry| match schema::decode(&entry.data) {
         Ok(Record::Command(command, steps)) => Some((Version(entry.index), command, steps)),
         _ => None,
     })

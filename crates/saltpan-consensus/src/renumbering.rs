@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use saltpan_proto::{PoolId, Result, Version, codec};
+use saltpan_proto::{PoolId, Result, Version, schema};
 use saltpan_runtime::Disk;
 
 use crate::pool_view::Addresses;
@@ -39,7 +39,7 @@ pub async fn address_record(disk: Arc<dyn Disk>, config: &Config) -> Result<Addr
 /// so a copy of a pool never calls the machines of the original.
 pub async fn renumber(disk: Arc<dyn Disk>, config: &Config, addresses: &Addresses) -> Result<()> {
     let record =
-        LogRecord { kind: Kind::Renumbering, generation: 0, payload: codec::encode(addresses) };
+        LogRecord { kind: Kind::Renumbering, generation: 0, payload: schema::encode(addresses) };
     let save = async {
         disk.open(FILE)
             .await?
@@ -53,7 +53,7 @@ pub async fn renumber(disk: Arc<dyn Disk>, config: &Config, addresses: &Addresse
 /// One that is damaged is none.
 pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<Option<Addresses>, StoreError> {
     let record = LogRecord::parse(&read_if_present(disk, FILE).await?, 0, pool)?;
-    Ok(record.and_then(|record| codec::decode(&record.payload).ok()))
+    Ok(record.and_then(|record| schema::decode(&record.payload).ok()))
 }
 
 pub(crate) async fn remove(disk: &dyn Disk) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use raft::prelude::{Entry, EntryType};
 use saltpan_directory::Directory;
 use saltpan_proto::directory::{Command, Maintenance};
-use saltpan_proto::{NodeId, codec};
+use saltpan_proto::{NodeId, schema};
 use saltpan_runtime::Disk;
 use tokio::time::{Instant, sleep};
 
@@ -66,7 +66,7 @@ pub(crate) async fn open(shared: &Shared, disk: &dyn Disk) -> Result<Option<Open
 }
 
 fn joining_nodes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> BTreeSet<NodeId> {
-    let node_in = |entry: &Entry| match codec::decode(&entry.data) {
+    let node_in = |entry: &Entry| match schema::decode(&entry.data) {
         Ok(Record::Command(Command::Join { node, .. }, _)) => Some(node),
         _ => None,
     };
@@ -76,14 +76,15 @@ fn joining_nodes<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> BTreeSet<N
 
 /// The date that the log was last told.
 fn last_change_unix_s(Contents { snapshot, entries, .. }: &Contents) -> Option<u64> {
-    let date_in = |entry: &Entry| match codec::decode(&entry.data) {
+    let date_in = |entry: &Entry| match schema::decode(&entry.data) {
         Ok(Record::Command(Command::Maintenance(Maintenance::SetDate { unix_s }), _)) => {
             Some(unix_s)
         }
         _ => None,
     };
     let commands = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
-    let of_snapshot = || codec::decode::<Directory>(&snapshot.directory).ok()?.last_change_unix_s();
+    let of_snapshot =
+        || schema::decode::<Directory>(&snapshot.directory).ok()?.last_change_unix_s();
     commands.rev().find_map(date_in).or_else(of_snapshot)
 }
 

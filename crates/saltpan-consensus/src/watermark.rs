@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use saltpan_proto::{PoolId, Version, codec};
+use saltpan_proto::{PoolId, Version, schema};
 use saltpan_runtime::{Disk, File};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -79,7 +79,7 @@ pub(crate) struct EncodedView(Outline, Bytes);
 
 impl EncodedView {
     pub fn of(view: &PoolView) -> Self {
-        Self(Outline::of(view), codec::encode(view))
+        Self(Outline::of(view), schema::encode(view))
     }
 
     /// Writes it as the record of this number.
@@ -105,7 +105,7 @@ impl EncodedView {
 impl SavedView {
     /// Makes its file the record of this number, with a later commit.
     async fn amend(self, committed: Position, pool: PoolId, generation: u64) -> io::Result<Self> {
-        let payload = codec::encode(&LaterCommit { view_digest: self.digest, committed });
+        let payload = schema::encode(&LaterCommit { view_digest: self.digest, committed });
         let page = LogRecord { kind: Kind::LaterCommit, generation, payload };
         let offset = self.end_offset;
         self.file.write_and_sync(vec![(offset, vec![page.encode(offset, pool)])]).await?;
@@ -130,11 +130,11 @@ pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(PoolView, u64
 
 fn parse(file: &Bytes, pool: PoolId) -> Result<Option<(PoolView, u64)>, StoreError> {
     let Some(frame) = LogRecord::parse(file, 0, pool)? else { return Ok(None) };
-    let Ok(view) = codec::decode::<PoolView>(&frame.payload) else { return Ok(None) };
+    let Ok(view) = schema::decode::<PoolView>(&frame.payload) else { return Ok(None) };
     if let Some(page) = LogRecord::parse(file, frame.size_bytes(), pool)?
         && page.kind == Kind::LaterCommit
         && page.generation > frame.generation
-        && let Ok(LaterCommit { view_digest, committed }) = codec::decode(&page.payload)
+        && let Ok(LaterCommit { view_digest, committed }) = schema::decode(&page.payload)
         && view_digest == xxh3_64(&frame.payload)
     {
         return Ok(Some((PoolView { committed, ..view }, page.generation)));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
-use saltpan_proto::{NodeId, Result, TxnId, Version, codec};
+use saltpan_proto::{NodeId, Result, TxnId, Version, schema};
 use saltpan_runtime::Caller;
 use serde::{Deserialize, Serialize};
 
@@ -171,7 +171,7 @@ impl BatchStep {
 
 impl Submission {
     pub fn new(caller: Caller, command: Command, allowance: u64) -> Self {
-        let record = codec::encode(&Record::Command(command, allowance));
+        let record = schema::encode(&Record::Command(command, allowance));
         Self { caller, record, allowance, reporter: None, batch: None }
     }
 }
@@ -317,9 +317,9 @@ mod tests {
         fn no_bytes_make_a_decoder_panic(
             bytes in prop::collection::vec(prop_oneof![4 => 0..8u8, 1 => any::<u8>()], 0..64),
         ) {
-            let _ = codec::decode::<Request>(&bytes);
-            let _ = codec::decode::<Response>(&bytes);
-            let _ = codec::decode::<Record>(&bytes);
+            let _ = schema::decode::<Request>(&bytes);
+            let _ = schema::decode::<Response>(&bytes);
+            let _ = schema::decode::<Record>(&bytes);
         }
     }
 }

@@ -56,7 +56,7 @@ fn create(directory: &mut Directory, nth: u64) {
 fn checkpoint(directory: &mut Directory, next: u64) {
     let frozen = timed("freeze for a checkpoint", || directory.freeze());
     timed("the next 1,000 new arrays", || (next..next + 1000).for_each(|it| create(directory, it)));
-    timed("encode it (on another thread)", move || codec::encode(&frozen).len());
+    timed("encode it (on another thread)", move || schema::encode(&frozen).len());
     timed("status", || directory.query(&Query::Status)).expect("it always answers");
     let mut scheduler = Scheduler::new(Duration::ZERO, directory);
     timed("a poll of the scheduler", || scheduler.poll(Duration::from_millis(50), directory));

@@ -3,11 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::directory::{
-    Applied, Command, Maintenance, Member, Membership, NodeState, Rules,
-};
+use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
 use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::arrays::Arrays;
 use crate::batches::Batches;
@@ -25,7 +23,7 @@ use crate::rules::verdicts::Verdicts;
 use crate::series::SeriesTable;
 use crate::usage::Cost;
 
-/// Everything that the pool agrees on. Its serde form is the snapshot: see `format` before changing a field.
+/// Everything that the pool agrees on. Its serde form is the snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct Directory {
@@ -46,11 +44,7 @@ pub struct Directory {
     pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
     /// The hidden arrays of restores that a quota had no room for, each with its source.
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
-    /// By which the next entry is decided.
-    #[serde(skip)]
-    pub(crate) rules: Rules,
     /// The versions that a rebuild has skipped or left in doubt. Readers may have seen other bytes there.
-    #[serde(skip)]
     pub(crate) uncertain_versions: Vec<Range<Version>>,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
@@ -58,6 +52,23 @@ pub struct Directory {
     /// What its checks have lacked so far, while they are [deferred](Self::deferring).
     #[serde(skip)]
     pub(crate) unmet: Option<Unmet>,
+}
+
+// `Directory::serialize` and `Directory::deserialize` are the derived, inherent ones.
+impl Serialize for Directory {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Directory {
+    /// Rebuilds the indexes that need more than one part of the state.
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut directory = Self::deserialize(deserializer)?;
+        directory.series.set_liveness(directory.nodes.liveness());
+        directory.arrays.count_copies();
+        Ok(directory)
+    }
 }
 
 /// A directory as it once was. It encodes as that directory did, and is good for nothing else.
@@ -160,7 +171,6 @@ impl Directory {
             outliners: self.outliners.clone(),
             purged: self.purged.clone(),
             overdrawn: self.overdrawn.clone(),
-            rules: self.rules,
             uncertain_versions: self.uncertain_versions.clone(),
             shortages: Vec::new(),
             unmet: None,
@@ -217,9 +227,7 @@ impl Directory {
         self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
         let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
         let changed = self.arrays.take_changed();
-        if self.follows(Rules::Format9) {
-            changed.iter().for_each(|&(id, before)| self.arrays.close_old_versions(id, before));
-        }
+        changed.iter().for_each(|&(id, before)| self.arrays.close_old_versions(id, before));
         let changed = locks.chain(changed.into_iter().map(|(id, _)| Topic::Array(id)));
         let (garbage, changed) = (self.series.take_freed(), changed.collect());
         (applied, Effects { garbage, changed, shortages })
@@ -327,7 +335,6 @@ impl Directory {
             Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::JoinTiles { array } => self.join_tiles(array),
-            Maintenance::AdoptRules(rules) => self.adopt_rules(rules),
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

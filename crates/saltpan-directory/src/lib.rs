@@ -17,7 +17,6 @@ mod commands;
 mod directory;
 mod doubts;
 mod footprint;
-mod format;
 mod index;
 mod locks;
 mod nodes;
@@ -31,9 +30,8 @@ mod tree;
 mod usage;
 
 pub use budget::{first_allowance, next_allowance};
-pub use commands::planting::Overflow;
 pub use directory::{Directory, Effects, Frozen, Topic};
 pub use doubts::Replay;
-pub use format::Format8;
+pub use rules::room::Overflow;
 pub use rules::shares::Shortage;
 pub use scheduler::{Absences, Scheduler};

@@ -10,7 +10,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use saltpan_proto::team::{JOBS_PREFIX, is_job_record};
+use saltpan_proto::team::is_job_record;
 use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, STICKY, Version};
 use serde::{Deserialize, Serialize};
 
@@ -372,13 +372,6 @@ impl Tree {
         let is_group = node.group.is_some();
         self.children.remove(&key(parent, &leaf, is_group));
         self.note_children(parent, 0, now);
-    }
-
-    /// Takes out all that format 8 took for the records of jobs.
-    pub fn detach_like_job_records(&mut self, now: Version) {
-        let tops = self.children(ROOT, JOBS_PREFIX).take_while(|it| it.0.starts_with(JOBS_PREFIX));
-        let tops = Vec::from_iter(tops.map(|(_, id)| id).chain(self.child(ROOT, JOBS_PREFIX)));
-        tops.into_iter().for_each(|id| self.detach(id, now));
     }
 
     /// Deletes a node and all under it. They stay until they are [freed](Self::free).

@@ -19,7 +19,7 @@ use crate::sealed::Session;
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// Names the format of everything that nodes say to each other. Ends that differ cannot connect.
-const PROLOGUE: &[u8] = b"saltpan node protocol 10";
+const PROLOGUE: &[u8] = b"saltpan node protocol 11";
 const GREETING_BYTES: usize = 32 + TAG_BYTES;
 /// Pings watch over a peer. This is the kernel's watch over one connection that dies alone.
 const DEAD_CONNECTION: Duration = Duration::from_secs(8);

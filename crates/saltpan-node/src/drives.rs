@@ -45,7 +45,7 @@ impl Drives {
         // A first drive that was away for a while has a replica too, which is out of date.
         let first_written_at = first.and_then(|dir| dir.replica_written_at());
         for path in &config.dir.all()[1..] {
-            match FlashDir::open_unchanged(path, pool, config.id) {
+            match FlashDir::open_with(path, pool, config.id, &[SHARDS]) {
                 Err(error) if is_drive_failure(&error) => {}
                 opened => ensure!(
                     opened?.and_then(|dir| dir.replica_written_at()) <= first_written_at,

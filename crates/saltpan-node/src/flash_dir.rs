@@ -14,14 +14,12 @@ use rustix::process::geteuid;
 use saltpan_flash::DirectDisk;
 use saltpan_proto::{NodeId, PAGE_BYTES, PoolId};
 use saltpan_runtime::{Disk, Metrics};
-use saltpan_upgrade::Stage;
+use saltpan_upgrade::{Format, Stage};
 
 use crate::{mark, parting, replica_room, wear};
 
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
-/// The subdirectory in which an upgrade keeps the old one.
-pub const KEPT: &str = "directory-0.2";
 pub const SHARDS: &str = "shards";
 /// Release 0.2 kept disposable copies of blocks here.
 const CACHE: &str = "cache";
@@ -37,11 +35,21 @@ impl FlashDir {
     /// Holds a directory, if it exists, to read it. Its mark stays, so that the release which wrote
     /// it can still open it.
     pub(crate) fn open_unchanged(path: &Path, pool: PoolId, node: NodeId) -> Result<Option<Self>> {
+        Self::open_with(path, pool, node, &[REPLICA, SHARDS])
+    }
+
+    /// Likewise for one of which only these subdirectories are used.
+    pub(crate) fn open_with(
+        path: &Path,
+        pool: PoolId,
+        node: NodeId,
+        parts: &[&str],
+    ) -> Result<Option<Self>> {
         let open = || {
             let Some((dir, stage)) = Self::open_at_any_stage(path, pool, node)? else {
                 return Ok(None);
             };
-            stage.map_or(Ok(()), mark::check_is_done).map(|()| Some(dir))
+            check_stage(stage, parts).map(|()| Some(dir))
         };
         open().with_context(|| format!("cannot use the directory {}", path.display()))
     }
@@ -77,12 +85,13 @@ impl FlashDir {
         let claim = || {
             create_private(path)?;
             let dir = Self::lock(path)?;
-            if let Some(stage) = mark::read(&dir.path, pool, node)? {
-                mark::check_is_done(stage)?;
-            } else {
-                dir.stage_of_unmarked()?.map_or(Ok(()), mark::check_is_done)?;
+            let marked = mark::read(&dir.path, pool, node)?;
+            let stage = if marked.is_some() { marked } else { dir.stage_of_unmarked()? };
+            check_stage(stage, parts)?;
+            // A replica that is not in use stays in its format.
+            if stage.is_none_or(|it| it == Stage::Done) || dir.replica_written_at().is_none() {
+                mark::bring_up_to_date(&dir.path, pool, node)?;
             }
-            mark::bring_up_to_date(&dir.path, pool, node)?;
             if dir.path.join(CACHE).exists() {
                 fs::remove_dir_all(dir.path.join(CACHE))?;
             }
@@ -197,22 +206,28 @@ impl FlashDir {
                 parting::FILE,
                 replica_room::FILE,
             ];
-            let folders = [REPLICA, KEPT, SHARDS, CACHE, "lost+found"];
+            let [first_kept, second_kept] = [Format::V7, Format::V9].map(Format::kept_folder);
+            let folders = [REPLICA, first_kept, second_kept, SHARDS, CACHE, "lost+found"];
             let ours = files.iter().chain(&folders).any(|known| name == *known);
             ensure!(ours, "it holds {name:?}, which is not a node's; choose an empty `dir`");
         }
-        let mut stage = None;
+        let (mut has_files, mut format) = (false, None);
         for file in fs::read_dir(self.path.join(REPLICA)).into_iter().flatten().flatten() {
             // Whether a file that cannot be read matters is for the replica to say.
             let mut start = Vec::new();
-            let _ =
-                File::open(file.path()).and_then(|it| it.take(PAGE_BYTES).read_to_end(&mut start));
-            if saltpan_consensus::is_of_earlier_format(start.into()) {
-                return Ok(Some(Stage::Old));
-            }
-            stage = Some(Stage::Done);
+            let _ = File::open(file.path())
+                .and_then(|it| it.take(2 * PAGE_BYTES).read_to_end(&mut start));
+            (has_files, format) = (true, format.max(Format::of_file(start.into())));
         }
-        Ok(stage)
+        Ok(has_files.then(|| format.map_or(Stage::Done, Stage::Old)))
+    }
+}
+
+/// Shards are stored as formats 8 and 9 stored them, so only a replica needs an upgrade from those.
+fn check_stage(stage: Option<Stage>, parts: &[&str]) -> Result<()> {
+    match stage {
+        Some(Stage::Old(Format::V8 | Format::V9)) if !parts.contains(&REPLICA) => Ok(()),
+        _ => stage.map_or(Ok(()), mark::check_is_done),
     }
 }
 

@@ -24,7 +24,7 @@ pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, STOP_WITHIN, run};
 pub use dirs::Dirs;
 pub use drives::Drives;
-pub use flash_dir::KEPT;
+
 pub use offline::{address_record, found, inspect, rebuild, renumber};
 pub use saltpan_consensus::{Addresses, DuplicateNode, Inspection};
 pub use socket::{Presence, presence};

@@ -6,18 +6,24 @@ use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
 use saltpan_proto::{NodeId, PoolId};
-use saltpan_upgrade::{LAST_RELEASE, Stage};
+use saltpan_upgrade::{Format, Stage};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const FILE: &str = "identity";
 pub const DRAFT: &str = "identity.new";
 const FORMAT_LABEL: &str = " (saltpan format ";
-const FORMAT: &str = "9";
-/// Format 9 only adds to this one, so a node runs on it as it is, once it has marked it anew.
-const EXTENDED_FORMAT: &str = "8";
-/// What an upgrade converts to is format 8, so either release may finish one that the other began.
-const CONVERTING: &str = "8, upgrading";
-const LAST_FORMAT: &str = "7.1";
+/// How each stage is written, and then what else is read as one.
+const LABELS: [(Stage, &str); 9] = [
+    (Stage::Done, "10"),
+    (Stage::Old(Format::V9), "9"),
+    (Stage::Old(Format::V8), "8"),
+    (Stage::Old(Format::V7), "7.1"),
+    (Stage::Converting(Format::V9), "10, upgrading from 9"),
+    (Stage::Converting(Format::V8), "10, upgrading from 8"),
+    (Stage::Converting(Format::V7), "10, upgrading from 7.1"),
+    (Stage::Converting(Format::V7), "8, upgrading"),
+    (Stage::Old(Format::V7), "3"),
+];
 
 /// The stage that a directory is marked with. None if the mark is missing or damaged. An error if it
 /// is another node's, or in a format that `saltpan upgrade` has no way from.
@@ -31,15 +37,15 @@ pub fn read(dir: &Path, pool: PoolId, node: NodeId) -> Result<Option<Stage>> {
     let Some((found, format)) = line.and_then(|(line, _)| line.rsplit_once(FORMAT_LABEL)) else {
         return Ok(None);
     };
-    let stage = match format.trim_end_matches(')') {
-        FORMAT | EXTENDED_FORMAT => Stage::Done,
-        CONVERTING => Stage::Converting,
-        "3" | LAST_FORMAT => Stage::Old,
-        "1" => bail!(not_read("saltpan 0.1")),
-        "2" | "4" | "5" | "6" | "7" => bail!(not_read("a development version of 0.2")),
-        later => bail!(
-            "a later release has marked it as format {later}; install that release, and do not empty it"
-        ),
+    let format = format.trim_end_matches(')');
+    let Some((stage, _)) = LABELS.into_iter().find(|it| it.1 == format) else {
+        bail!(match format {
+            "1" => not_read("saltpan 0.1"),
+            "2" | "4" | "5" | "6" | "7" => not_read("a development version of 0.2"),
+            later => format!(
+                "a later release has marked it as format {later}; install that release, and do not empty it"
+            ),
+        })
     };
     let owner = owner(pool, node);
     ensure!(
@@ -77,11 +83,16 @@ pub fn remove(dir: &Path) -> io::Result<()> {
 /// Turns down a stage in which no node of this release may run.
 pub fn check_is_done(stage: Stage) -> Result<()> {
     match stage {
-        Stage::Old => bail!(
+        Stage::Old(Format::V7) => bail!(
             "an earlier release wrote it, and nothing in it has been changed; start and stop the \
-             pool once with {LAST_RELEASE}, then run `saltpan upgrade` with this release"
+             pool once with {}, then run `saltpan upgrade` with this release",
+            Format::V7.release()
         ),
-        Stage::Converting => bail!("its upgrade was cut off; run `saltpan upgrade` again"),
+        Stage::Old(_) => bail!(
+            "an earlier release wrote it, and nothing in it has been changed; stop every node, and \
+             run `saltpan upgrade` with this release"
+        ),
+        Stage::Converting(_) => bail!("its upgrade was cut off; run `saltpan upgrade` again"),
         Stage::Done => Ok(()),
     }
 }
@@ -95,11 +106,7 @@ fn not_read(writer: &str) -> String {
 }
 
 fn text(pool: PoolId, node: NodeId, stage: Stage) -> String {
-    let format = match stage {
-        Stage::Old => LAST_FORMAT,
-        Stage::Converting => CONVERTING,
-        Stage::Done => FORMAT,
-    };
+    let (_, format) = LABELS.into_iter().find(|it| it.0 == stage).expect("every stage has a label");
     let line = format!("{}{FORMAT_LABEL}{format})", owner(pool, node));
     format!("{line}\n{}\n", checksum(&line))
 }
@@ -125,7 +132,10 @@ mod tests {
             ("6", "`saltpan backup`"),
             ("7", "start the pool with that version"),
             ("7.1", "1a7b8c16"),
-            (CONVERTING, "`saltpan upgrade` again"),
+            ("8", "run `saltpan upgrade`"),
+            ("9", "run `saltpan upgrade`"),
+            ("8, upgrading", "`saltpan upgrade` again"),
+            ("10, upgrading from 9", "`saltpan upgrade` again"),
             ("99", "do not empty it"),
         ] {
             let temp = tempfile::tempdir().unwrap();

@@ -1,8 +1,9 @@
 //! `saltpan upgrade` on the directories of stopped nodes. [`saltpan_upgrade`] does the converting.
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,11 +11,11 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::geteuid;
 use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::{Disk, Metrics};
-use saltpan_upgrade::{Checkpoint, Evidence, Mark, Plan, Replica, Stage};
+use saltpan_upgrade::{Checkpoint, Evidence, Format, Mark, Plan, Replica, Stage};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::config::Config;
-use crate::flash_dir::{FlashDir, KEPT, REPLICA};
+use crate::flash_dir::{FlashDir, REPLICA};
 use crate::mark;
 
 /// An upgrade that has changed nothing yet. It holds its nodes' directories.
@@ -35,13 +36,22 @@ impl Upgrade {
     /// Plans it for these nodes, with copies of other nodes' checkpoints. None if no node needs it.
     pub fn plan(nodes: &[Config], copies: &[PathBuf]) -> Result<Option<Self>> {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let (mut evidence, mut replicas) = (Evidence::default(), Vec::new());
+        let (mut evidence, mut marks) = (Evidence::default(), Vec::new());
         for node in nodes {
-            let replica = runtime.block_on(survey(node, &mut evidence));
-            replicas.extend(
-                replica
-                    .with_context(|| format!("cannot upgrade {}", node.dir.first().display()))?,
-            );
+            match open(node).with_context(|| cannot_upgrade(node.dir.first()))? {
+                Some(mark) => marks.push(mark),
+                None => _ = evidence.empty.insert(node.id),
+            }
+        }
+        let Some(format) = marks.iter().filter_map(Marked::old_format).max() else {
+            return Ok(None);
+        };
+        let mut replicas = Vec::new();
+        // What a node has kept from an earlier upgrade than this one says nothing of its last log.
+        for mark in marks.into_iter().filter(|it| it.stage != Stage::Done || it.has_kept(format)) {
+            let context = cannot_upgrade(mark.dir.path());
+            replicas
+                .extend(runtime.block_on(survey(mark, format, &mut evidence)).context(context)?);
         }
         for path in copies {
             let copy = read_copy(path).with_context(|| format!("cannot use {}", path.display()))?;
@@ -50,10 +60,36 @@ impl Upgrade {
                 evidence.checkpoints.push(copy);
             }
         }
-        let Some(pool) = replicas.first().map(|it| it.mark.pool) else { return Ok(None) };
+        let pool = replicas[0].mark.pool;
         let ids = BTreeSet::from_iter(replicas.iter().map(|it| it.mark.node));
         let plan = Plan::new(pool, &ids, &evidence).context("nothing was changed")?;
         Ok(Some(Self { replicas, plan, runtime }))
+    }
+
+    /// Writes a stopped node's checkpoint to a new file, for the upgrade of other nodes.
+    pub fn save_checkpoint(node: &Config, to: &Path) -> Result<()> {
+        const NOTHING: &str = "it has no directory of an earlier format";
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let read = || {
+            let mark = open(node)?.context(NOTHING)?;
+            let kept = [Format::V9, Format::V7].into_iter().find(|&it| mark.has_kept(it));
+            let format = mark.old_format().or(kept).context(NOTHING)?;
+            runtime.block_on(mark.into_replica()?.checkpoint(format))?.context(NOTHING)
+        };
+        let file = read().with_context(|| format!("cannot read {}", node.dir.first().display()))?;
+        // It has every user's names and attributes.
+        let created = File::options().write(true).create_new(true).mode(0o600).open(to);
+        (created.and_then(|mut it| it.write_all(&file)))
+            .with_context(|| format!("cannot write {}", to.display()))
+    }
+
+    /// The folders in which the nodes keep their old files.
+    pub fn kept_folders(&self) -> BTreeSet<&'static str> {
+        self.replicas
+            .iter()
+            .filter_map(|it| it.mark.old_format())
+            .map(Format::kept_folder)
+            .collect()
     }
 
     /// The nodes that it converts.
@@ -86,29 +122,27 @@ impl Upgrade {
     }
 }
 
-/// Adds what a node's directory shows to `evidence`, and returns it if it is still to be converted.
-async fn survey(config: &Config, evidence: &mut Evidence) -> Result<Option<Replica<Marked>>> {
+fn cannot_upgrade(dir: &Path) -> String {
+    format!("cannot upgrade {}", dir.display())
+}
+
+/// None if the node's directory is empty or absent.
+fn open(config: &Config) -> Result<Option<Marked>> {
     let (pool, node) = (config.load_key()?.pool_id(), config.id);
     let found = FlashDir::open_at_any_stage(config.dir.first(), pool, node)?;
-    let Some((dir, Some(stage))) = found else {
-        evidence.empty.insert(node);
-        return Ok(None);
-    };
-    let (has_kept, owner) = (has_files(&dir.path().join(KEPT)), fs::metadata(dir.path())?.uid());
-    if stage == Stage::Done && !has_kept {
-        return Ok(None);
-    }
-    ensure!(
-        owner == geteuid().as_raw(),
-        "it belongs to user {owner}, who could not open the new files; run this as that user"
-    );
-    ensure!(
-        stage != Stage::Old || !has_kept || has_files(&dir.path().join(REPLICA)),
-        "{REPLICA}/ is empty, and {KEPT}/ is not; move that back, or out of the way"
-    );
-    let live = dir.disk(REPLICA, &Metrics::default())?;
-    let replica = Replica { live, mark: Marked { dir, pool, node, stage } };
-    match (replica.checkpoint().await, stage) {
+    Ok(found.and_then(|(dir, stage)| Some(Marked { dir, pool, node, stage: stage? })))
+}
+
+/// Adds what a node's directory shows to `evidence`, for an upgrade from `format`. Returns it if it is
+/// still to be converted.
+async fn survey(
+    mark: Marked,
+    format: Format,
+    evidence: &mut Evidence,
+) -> Result<Option<Replica<Marked>>> {
+    let (node, stage, replica) = (mark.node, mark.stage, mark.into_replica()?);
+    let file = replica.checkpoint(format).await;
+    match (file.and_then(|it| it.as_deref().map(Checkpoint::parse).transpose()), stage) {
         (Ok(Some(checkpoint)), _) => evidence.checkpoints.push(checkpoint),
         // A node that is done no longer needs its old files, whatever has become of them.
         (Err(_), Stage::Done) => {}
@@ -127,10 +161,40 @@ fn has_files(path: &Path) -> bool {
 }
 
 impl Marked {
+    fn into_replica(self) -> Result<Replica<Self>> {
+        let owner = fs::metadata(self.dir.path())?.uid();
+        ensure!(
+            owner == geteuid().as_raw(),
+            "it belongs to user {owner}, who could not open the new files; run this as that user"
+        );
+        if let Stage::Old(format) = self.stage {
+            ensure!(
+                !self.has_kept(format) || has_files(&self.dir.path().join(REPLICA)),
+                "{REPLICA}/ is empty, and {}/ is not; move that back, or out of the way",
+                format.kept_folder()
+            );
+        }
+        let live = self.dir.disk(REPLICA, &Metrics::default())?;
+        Ok(Replica { live, owner: (self.pool, self.node), mark: self })
+    }
+
+    fn old_format(&self) -> Option<Format> {
+        let (Stage::Old(format) | Stage::Converting(format)) = self.stage else { return None };
+        Some(format)
+    }
+
+    fn kept_path(&self, format: Format) -> PathBuf {
+        self.dir.path().join(format.kept_folder())
+    }
+
+    fn has_kept(&self, format: Format) -> bool {
+        has_files(&self.kept_path(format))
+    }
+
     /// A copy that is about to be made anew must not pass for whole meanwhile.
     fn disown_earlier_copy(&self) -> Result<()> {
-        if self.stage == Stage::Old {
-            mark::remove(&self.dir.path().join(KEPT))?;
+        if let Stage::Old(format) = self.stage {
+            mark::remove(&self.kept_path(format))?;
         }
         Ok(())
     }
@@ -142,16 +206,16 @@ impl Mark for Marked {
     }
 
     fn set(&mut self, stage: Stage) -> Result<()> {
-        if self.stage == Stage::Old {
+        if let Stage::Old(format) = self.stage {
             // With this, the kept folder is all that it takes to go back.
-            mark::write(&self.dir.path().join(KEPT), self.pool, self.node, Stage::Old)?;
+            mark::write(&self.kept_path(format), self.pool, self.node, self.stage)?;
         }
         mark::write(self.dir.path(), self.pool, self.node, stage)?;
         self.stage = stage;
         Ok(())
     }
 
-    fn kept(&self) -> Result<Arc<dyn Disk>> {
-        self.dir.disk(KEPT, &Metrics::default())
+    fn kept(&self, format: Format) -> Result<Arc<dyn Disk>> {
+        self.dir.disk(format.kept_folder(), &Metrics::default())
     }
 }

@@ -1,4 +1,5 @@
-//! The one encoding of messages and records. Transports and files add their own version and framing.
+//! The encoding between a program and its node, which are of one release, and of jobs' checkpoints.
+//! Its fields are known by their positions. What nodes store and send each other has a [`schema`](crate::schema).
 
 use std::cell::Cell;
 

@@ -12,7 +12,6 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// Why a call failed. Callers decide by its kind and its reason, and never by its message.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
 pub struct Error {
     /// What the caller should do next.
     pub kind: ErrorKind,
@@ -292,62 +291,3 @@ impl fmt::Display for Error {
 }
 
 impl std::error::Error for Error {}
-
-/// An error as format 9 stores and sends it.
-#[derive(Serialize, Deserialize)]
-enum Stored {
-    RangeLost { array: String, bytes: Range<u64> },
-    Unavailable(String),
-    Refused(String),
-    NoSpace(String),
-    OutcomeUnknown(TxnId),
-    NotFound(String),
-    AlreadyExists(String),
-    PermissionDenied(String),
-    Deadlock(String),
-    BadIndex(String),
-    BadValue(String),
-    Because { reason: Reason, name: Option<String>, message: String },
-}
-
-impl From<Stored> for Error {
-    fn from(stored: Stored) -> Self {
-        match stored {
-            Stored::RangeLost { array, bytes } => Self::range_lost(array, bytes),
-            Stored::OutcomeUnknown(id) => Self::outcome_unknown(id),
-            Stored::Because { reason, name, message } => Self { name, ..reason.error(message) },
-            Stored::Unavailable(message) => Self::new(ErrorKind::Unavailable, message),
-            Stored::Refused(message) => Self::new(ErrorKind::Refused, message),
-            Stored::NoSpace(message) => Self::new(ErrorKind::NoSpace, message),
-            Stored::NotFound(message) => Self::new(ErrorKind::NotFound, message),
-            Stored::AlreadyExists(message) => Self::new(ErrorKind::AlreadyExists, message),
-            Stored::PermissionDenied(message) => Self::new(ErrorKind::PermissionDenied, message),
-            Stored::Deadlock(message) => Self::new(ErrorKind::Deadlock, message),
-            Stored::BadIndex(message) => Self::new(ErrorKind::BadIndex, message),
-            Stored::BadValue(message) => Self::new(ErrorKind::BadValue, message),
-        }
-    }
-}
-
-impl From<Error> for Stored {
-    fn from(Error { kind, reason, name, message }: Error) -> Self {
-        if let Some(reason) = reason {
-            return Self::Because { reason, name, message };
-        }
-        match kind {
-            ErrorKind::RangeLost(bytes) => {
-                Self::RangeLost { array: name.unwrap_or_default(), bytes }
-            }
-            ErrorKind::OutcomeUnknown(id) => Self::OutcomeUnknown(id),
-            ErrorKind::Unavailable => Self::Unavailable(message),
-            ErrorKind::Refused => Self::Refused(message),
-            ErrorKind::NoSpace => Self::NoSpace(message),
-            ErrorKind::NotFound => Self::NotFound(message),
-            ErrorKind::AlreadyExists => Self::AlreadyExists(message),
-            ErrorKind::PermissionDenied => Self::PermissionDenied(message),
-            ErrorKind::Deadlock => Self::Deadlock(message),
-            ErrorKind::BadIndex => Self::BadIndex(message),
-            ErrorKind::BadValue => Self::BadValue(message),
-        }
-    }
-}

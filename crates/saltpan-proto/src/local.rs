@@ -31,7 +31,7 @@ use crate::{
 };
 
 /// The version of this protocol.
-pub const PROTOCOL: u32 = 9;
+pub const PROTOCOL: u32 = 10;
 /// The most arrays in one [`Call::Accesses`].
 pub const MAX_ACCESSES: usize = 1024;
 /// The most arrays in one [`Call::PinArrays`].

@@ -37,7 +37,7 @@ proptest! {
         if freed < extents.len() {
             series.free(&[extents.remove(freed).id.number()]);
         }
-        prop_assert_eq!(&codec::decode::<Series>(&codec::encode(&series)).unwrap(), &series);
+        prop_assert_eq!(&schema::decode::<Series>(&schema::encode(&series)).unwrap(), &series);
         let described = (0..series.count()).filter_map(|number| series.descriptor(number));
         prop_assert_eq!(&described.collect::<Vec<_>>(), &extents);
 
@@ -59,9 +59,9 @@ proptest! {
 }
 
 #[test]
-fn a_sweep_on_one_copyset_is_one_set_and_four_bytes_for_each_extent() {
+fn a_sweep_on_one_copyset_is_one_set_and_five_bytes_for_each_extent() {
     let rotated = |number| extent(number, 60 << 20, (0..8).map(|at| Some((number + at) % 8)));
     let series = Series::of(&(0..1000).map(rotated).collect::<Vec<_>>());
     assert_eq!(series.sets().len(), 1);
-    assert!(codec::encode(&series).len() < 4100);
+    assert!(schema::encode(&series).len() < 5100);
 }

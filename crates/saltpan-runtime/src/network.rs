@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use saltpan_proto::codec;
+use saltpan_proto::schema;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -59,7 +59,7 @@ impl Message {
 
     /// A message with a body.
     pub fn with_body(head: &impl Serialize, body: Bytes) -> Self {
-        Self { head: codec::encode(head), body }
+        Self { head: schema::encode(head), body }
     }
 
     /// Whether the network carries a message of this size.
@@ -78,7 +78,7 @@ impl Message {
 
     /// Decodes the head.
     pub fn decode<T: DeserializeOwned>(&self) -> saltpan_proto::Result<T> {
-        codec::decode(&self.head)
+        schema::decode(&self.head)
     }
 }
 

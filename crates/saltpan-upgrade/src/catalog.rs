@@ -1,18 +1,18 @@
-//! The names, groups and snapshots of the new format, from the arrays of the old one.
+//! The names, groups and snapshots of format 8, from the arrays of format 7.1.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
-use saltpan_legacy::{Converted, NewArray, NewGroup, OldArray, Scope, names_in_both_roles};
-use saltpan_proto::{
-    Access, ArrayId, ArrayInfo, ArraySpec, Fill, GroupInfo, PoolId, STAGING_PREFIX, SnapshotInfo,
-    Version,
+use saltpan_format9::{
+    Access, ArrayId, ArrayInfo, ArraySpec, Fill, GroupInfo, STAGING_PREFIX, SnapshotInfo, Version,
 };
+use saltpan_legacy::{Converted, NewArray, NewGroup, OldArray, Scope, names_in_both_roles};
+use saltpan_proto::PoolId;
 use serde::Deserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::LAST_RELEASE;
+use crate::Format;
 
 /// The parts of the old directory that say what its arrays are called, and whose they are.
 #[derive(Deserialize)]
@@ -114,9 +114,10 @@ impl Old {
         ensure!(
             clashes.is_empty(),
             "a name is now an array's or a group's, but these are both: {:?}; start the pool with \
-             {LAST_RELEASE}, give each of these arrays another name with Python's \
+             {}, give each of these arrays another name with Python's \
              `pool.rename({{NAME: NEW}})`, and stop it again",
-            clashes.iter().format(", ")
+            clashes.iter().format(", "),
+            Format::V7.release()
         );
         let Converted { arrays, groups, notes, disputed, .. } =
             saltpan_legacy::convert(&arrays, &Scope::WHOLE, &self.catalog.operators)?;
@@ -205,7 +206,9 @@ impl Old {
         at: Version,
     ) -> OldArray {
         let (name, shape, attrs) = (spec.name.clone(), spec.shape.clone(), attrs.into());
-        OldArray { name, shape, attrs, access, member_of: self.groups_of(id, access.owner, at) }
+        let Access { owner, group, mode } = access;
+        let access = saltpan_proto::Access { owner, group, mode };
+        OldArray { name, shape, attrs, access, member_of: self.groups_of(id, owner, at) }
     }
 
     /// The Unix groups that an array's owner was in when it last changed by version `at`, or later.
@@ -259,10 +262,11 @@ fn group_infos(
 ) -> Vec<GroupInfo> {
     let info = |NewGroup { name, access, attrs, layout, position, unsettled, uncertain }| {
         let id = ArrayId(pool.0).derived(xxh3_64(name.as_bytes()));
+        let saltpan_proto::Access { owner, group, mode } = access;
         GroupInfo {
             id,
             name,
-            access,
+            access: Access { owner, group, mode },
             attrs,
             layout,
             position,

@@ -15,7 +15,7 @@ use anyhow::{Result, bail, ensure};
 use itertools::Itertools;
 use saltpan_proto::NodeId;
 
-use crate::LAST_RELEASE;
+use crate::Format;
 use crate::checkpoint::{Checkpoint, Log, State};
 
 /// What one machine knows of the stopped pool.
@@ -39,10 +39,11 @@ impl Evidence {
         let Some((known, newest)) = known.zip(newest).filter(|_| !own.is_empty()) else {
             return Ok(None);
         };
+        let release = self.newest_format().release();
         for (node, log) in self.logs() {
             ensure!(
                 !log.committed.point.is_forked_from(&known.point),
-                "node {node} has another history than the rest; start the pool with {LAST_RELEASE}, \
+                "node {node} has another history than the rest; start the pool with {release}, \
                  and see `saltpan status`"
             );
         }
@@ -55,9 +56,13 @@ impl Evidence {
             (None, _) | (_, None) => Ok(Some(known)),
             (Some(doubt), Some((node, _))) => bail!(
                 "node {node} stopped amid changes that it did not know to be committed, and {doubt} \
-                 stop all programs, and start and stop the pool again with {LAST_RELEASE}"
+                 stop all programs, and start and stop the pool again with {release}"
             ),
         }
+    }
+
+    fn newest_format(&self) -> Format {
+        self.logs().map(|(_, log)| log.committed.format).max().unwrap_or_default()
     }
 
     fn logs(&self) -> impl Iterator<Item = (NodeId, &Log)> {
@@ -76,7 +81,7 @@ impl Evidence {
         if !unseen.is_empty() {
             Some(format!(
                 "only the other voters' logs can tell; give the checkpoints of nodes {} with \
-                 --checkpoint, or else",
+                 --checkpoint (`saltpan upgrade --save-checkpoint` writes a node's), or else",
                 unseen.iter().join(", ")
             ))
         } else if !points.iter().all(|it| it.meets_every_quorum(is_intact))

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 type Encoded<'a> = Cow<'a, [u8]>;
 
 /// A map's keys and values.
+#[derive(Default)]
 pub(crate) struct Record<'a>(Vec<(Encoded<'a>, Encoded<'a>)>);
 
 impl<'a> Record<'a> {
@@ -77,12 +78,7 @@ impl<'a> Record<'a> {
         self.set_raw(name, bytes)
     }
 
-    /// Fields that `T` does not have are ignored. One that it needs and does not find is an error.
-    pub fn decode<T: DeserializeOwned>(&self) -> Result<T> {
-        Ok(rmp_serde::from_slice(&self.to_bytes()?)?)
-    }
-
-    fn set_raw(&mut self, name: &str, value: Vec<u8>) -> Result<()> {
+    pub fn set_raw(&mut self, name: &str, value: Vec<u8>) -> Result<()> {
         let key = encode(name)?;
         self.0.retain(|(it, _)| **it != *key);
         self.0.push((key.into(), value.into()));

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use saltpan_consensus::implant::{self, Point};
 use saltpan_directory::Frozen;
 use saltpan_proto::{NodeId, PoolId};
 
-use crate::{Checkpoint, Evidence, room, state};
+use crate::{Checkpoint, Evidence, Format, UNREADABLE, from_7, from_9, room};
 
 /// The new directory for the voters among some nodes.
 pub struct Plan {
@@ -32,11 +32,19 @@ impl Plan {
             let lines = vec!["No copy of the directory is here, so only the mark and the commit watermark change.".into()];
             return Ok(Self { state: None, lines, disputed: BTreeMap::new() });
         };
-        let (directory, catalog) = state::convert(&chosen.directory, pool)?;
+        let version = chosen.point.position.index;
+        if chosen.format != Format::V7 {
+            let directory = from_9::convert(&chosen.directory).context(UNREADABLE)?;
+            let lines =
+                vec![format!("The directory goes on from version {version}. No shard moves.")];
+            let state = Some((chosen.point.clone(), directory.freeze()));
+            return Ok(Self { state, lines, disputed: BTreeMap::new() });
+        }
+        let (format_9, catalog) = from_7::convert(&chosen.directory, pool)?;
+        let directory = from_9::convert(&format_9).context(UNREADABLE)?;
         room::check(&directory, catalog.groups.len())?;
         let summary = format!(
-            "The directory goes on from version {}. Arrays: {}. Groups: {}. Snapshots: {}. No shard moves.",
-            chosen.point.position.index,
+            "The directory goes on from version {version}. Arrays: {}. Groups: {}. Snapshots: {}. No shard moves.",
             catalog.arrays.len(),
             catalog.groups.len(),
             catalog.snapshots.len()

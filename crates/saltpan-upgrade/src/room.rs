@@ -5,7 +5,7 @@ use anyhow::{Result, bail};
 use saltpan_directory::{Directory, Overflow};
 use saltpan_proto::Size;
 
-use crate::LAST_RELEASE;
+use crate::Format;
 
 /// A node gives the directory a quarter of its memory, unless it is directory-only.
 const MEMORY_PER_ROOM: u64 = 4;
@@ -22,9 +22,10 @@ pub(crate) fn check(directory: &Directory, groups: usize) -> Result<()> {
         "with its {groups} groups, the directory needs {} on each voter for writes and snapshots to \
          go on, and they have {}; give each node that may vote a `memory` of {memory_mib}MiB (a \
          directory-only node half that), or have arrays deleted: user {uid} would hold {}. Then \
-         start and stop the pool again with {LAST_RELEASE}",
+         start and stop the pool again with {}",
         Size(needed_bytes),
         Size(room_bytes),
-        Size(held_bytes)
+        Size(held_bytes),
+        Format::V7.release()
     )
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use raft::prelude::{Entry, RaftState, Snapshot};
 use raft::{GetEntriesContext, Storage, StorageError};
-use saltpan_proto::codec;
+use saltpan_proto::schema;
 
 use crate::Position;
 use crate::store::{RaftSnapshot, position_of};
@@ -136,7 +136,7 @@ impl Storage for MemoryLog {
             return Err(StorageError::SnapshotTemporarilyUnavailable.into());
         };
         let mut snapshot =
-            Snapshot { data: codec::encode(&offer.voter_set), ..Snapshot::default() };
+            Snapshot { data: schema::encode(&offer.voter_set), ..Snapshot::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (offer.position.term, offer.position.index);
         metadata.set_conf_state(offer.voter_set.conf_state());

@@ -28,7 +28,7 @@ use std::time::Duration;
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Absences, Scheduler};
 use saltpan_proto::directory::{Answer, Query};
-use saltpan_proto::{VOTERS, codec};
+use saltpan_proto::{VOTERS, schema};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -82,7 +82,7 @@ pub(crate) async fn run(
     is_resumed: bool,
 ) -> io::Result<(Exit, Store)> {
     let encoded = snapshot.directory.clone();
-    let directory = shared.host.compute(move || codec::decode(&encoded)).await;
+    let directory = shared.host.compute(move || schema::decode(&encoded)).await;
     let (cx, events) = Context::new(shared.clone());
     let mut replica = Replica {
         state: StateMachine::new(&snapshot, directory.map_err(io::Error::other)?),
@@ -376,7 +376,6 @@ impl Replica {
             leader.pipeline.propose(
                 self.cx.now(),
                 self.cx.shared.host.unix_time_s(),
-                &self.state.directory,
                 &mut self.raft,
             );
         }

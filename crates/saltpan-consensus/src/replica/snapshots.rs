@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use raft::SnapshotStatus;
 use raft::prelude::{Message, Snapshot};
-use saltpan_proto::{NodeId, codec};
+use saltpan_proto::{NodeId, schema};
 use saltpan_runtime::Lane;
 use tokio::time::timeout;
 
@@ -180,8 +180,8 @@ impl Snapshots {
         let Some(incoming) = incoming.filter(|_| !self.is_decoding) else { return };
         self.is_decoding = true;
         let decode = move || {
-            let directory = codec::decode(&incoming.bytes).ok()?;
-            let voter_set = codec::decode(&message.get_snapshot().data).ok()?;
+            let directory = schema::decode(&incoming.bytes).ok()?;
+            let voter_set = schema::decode(&message.get_snapshot().data).ok()?;
             let snapshot = RaftSnapshot { position, voter_set, directory: incoming.bytes.into() };
             Some(Box::new(DecodedSnapshot { message, snapshot, directory, responder }))
         };

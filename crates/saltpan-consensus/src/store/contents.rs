@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use raft::prelude::{Entry, EntryType};
 use saltpan_directory::{Directory, Frozen};
-use saltpan_proto::codec;
+use saltpan_proto::schema;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
@@ -22,7 +22,7 @@ pub(crate) struct RaftSnapshot {
 
 impl RaftSnapshot {
     pub fn new(position: Position, voter_set: VoterSet, directory: &Frozen) -> Self {
-        Self { position, voter_set, directory: codec::encode(directory) }
+        Self { position, voter_set, directory: schema::encode(directory) }
     }
 }
 
@@ -160,5 +160,7 @@ pub(crate) fn voter_set_in(entry: &Entry) -> Option<VoterSet> {
     if entry.entry_type != EntryType::EntryConfChangeV2 {
         return None;
     }
-    codec::decode(&entry.context).ok().map(|voter_set| VoterSet { since: entry.index, ..voter_set })
+    schema::decode(&entry.context)
+        .ok()
+        .map(|voter_set| VoterSet { since: entry.index, ..voter_set })
 }

@@ -18,9 +18,7 @@ const SECRET_OFFSETS: [usize; 2] = [0, PAGE_BYTES];
 /// Where a file's first authenticated frame is.
 pub(super) const FRAMES_START: usize = SECRET_OFFSETS.len() * PAGE_BYTES;
 const MAGIC: u32 = u32::from_le_bytes(*b"SPDR");
-pub(super) const FORMAT: u16 = 6;
-/// Its frames are laid out alike. The number was raised so that its release refuses what is in ours.
-const OLDEST_FORMAT: u16 = 5;
+pub(super) const FORMAT: u16 = 7;
 const HEADER_LABEL: &[u8] = b"header";
 const PAYLOAD_LABEL: &[u8] = b"payload";
 
@@ -98,7 +96,7 @@ impl LogRecord {
         let [owner, generation, place, length, payload_tag] =
             std::array::from_fn(|_| cursor.get_u64_le());
         // Only a file's first frame speaks for the file: anything further in may be a user's bytes.
-        match (offset, (OLDEST_FORMAT..=FORMAT).contains(&format), owner == pool.0) {
+        match (offset, format == FORMAT, owner == pool.0) {
             (_, true, true) => {}
             (0, false, _) => return Err(StoreError::Format(format)),
             (0, true, false) => return Err(StoreError::OtherPool(PoolId(owner))),
@@ -127,7 +125,7 @@ impl LogRecord {
 /// Whether a file that begins with these bytes is a log or a watermark of an earlier release.
 pub fn is_of_earlier_format(start: Bytes) -> bool {
     let any_pool = PoolId(0);
-    matches!(LogRecord::parse(&start, 0, any_pool), Err(StoreError::Format(..OLDEST_FORMAT)))
+    matches!(LogRecord::parse(&start, 0, any_pool), Err(StoreError::Format(..FORMAT)))
 }
 
 /// A file's first pages.

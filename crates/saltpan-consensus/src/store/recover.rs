@@ -5,7 +5,7 @@
 //! damage. Damage to the very last write looks torn, and the recovery poll treats it as it does an old disk.
 
 use bytes::Bytes;
-use saltpan_proto::{PoolId, codec};
+use saltpan_proto::{PoolId, schema};
 use saltpan_runtime::Disk;
 
 use super::frame::{FRAMES_START, Kind, LogRecord, PAGE_BYTES};
@@ -111,7 +111,7 @@ fn scan(frames: Frames) -> Scan {
     let Some(snapshot) = read_snapshot(&mut unbroken) else { return scan };
     let mut contents = Contents::starting_at(snapshot);
     for (offset, frame) in unbroken {
-        let write = codec::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::LogWrite);
+        let write = schema::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::LogWrite);
         if !write.is_some_and(|write| contents.replay(write)) {
             break;
         }
@@ -124,7 +124,7 @@ fn scan(frames: Frames) -> Scan {
 
 fn read_snapshot(frames: &mut impl Iterator<Item = (usize, LogRecord)>) -> Option<RaftSnapshot> {
     let mut next = |kind| frames.next().map(|(_, frame)| frame).filter(|frame| frame.kind == kind);
-    let head: SnapshotHead = codec::decode(&next(Kind::SnapshotHead)?.payload).ok()?;
+    let head: SnapshotHead = schema::decode(&next(Kind::SnapshotHead)?.payload).ok()?;
     let parts: Option<Vec<Bytes>> =
         (0..head.parts).map(|_| next(Kind::SnapshotPart).map(|frame| frame.payload)).collect();
     Some(RaftSnapshot {

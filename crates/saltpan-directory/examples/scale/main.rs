@@ -179,9 +179,9 @@ impl Bench {
     fn sweep(&mut self) {
         let (mut barrier, mut log_bytes) = (Duration::ZERO, 0);
         for rank in 0..RANKS {
-            let entry = codec::encode(&self.record(rank * SLAB_BYTES..(rank + 1) * SLAB_BYTES));
+            let entry = schema::encode(&self.record(rank * SLAB_BYTES..(rank + 1) * SLAB_BYTES));
             let start = Instant::now();
-            let applied = self.apply(codec::decode(&entry).expect("it decodes"));
+            let applied = self.apply(schema::decode(&entry).expect("it decodes"));
             assert!(matches!(applied, Applied::Committed(_)));
             (barrier, log_bytes) = (barrier + start.elapsed(), log_bytes + entry.len());
         }
@@ -280,9 +280,9 @@ fn main() {
         bench.directory.footprint_bytes() >> 20,
         start.elapsed()
     );
-    let snapshot = codec::encode(&frozen);
+    let snapshot = schema::encode(&frozen);
     let encoded = start.elapsed();
-    let restored: Directory = codec::decode(&snapshot).expect("it decodes");
+    let restored: Directory = schema::decode(&snapshot).expect("it decodes");
     let decoded = start.elapsed() - encoded;
     println!(
         "snapshot: {} MiB, encoded in {encoded:.2?}, decoded in {decoded:.2?}",

@@ -46,12 +46,12 @@ impl Bench {
     /// Decodes and applies commands as a leader does, and prints what that took.
     fn log_all(&mut self, what: &str, commands: Vec<Command>) {
         let entries =
-            Vec::from_iter(commands.iter().map(|it| (codec::encode(it), first_allowance(it))));
+            Vec::from_iter(commands.iter().map(|it| (schema::encode(it), first_allowance(it))));
         let (start, first) = (thread_time(), self.directory.version().0);
         for (entry, mut allowance) in entries {
             loop {
                 let version = Version(self.directory.version().0 + 1);
-                let command = codec::decode(&entry).expect("it decodes");
+                let command = schema::decode(&entry).expect("it decodes");
                 match self.directory.apply_within(version, command, allowance).0 {
                     Ok(Applied::OverBudget) => allowance = next_allowance(allowance),
                     Ok(Applied::Busy) => self.finish_batches(),

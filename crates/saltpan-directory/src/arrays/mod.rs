@@ -72,7 +72,6 @@ pub(crate) struct Arrays {
     /// No version up to this one is collected, since a silent node may be reading any of them.
     pub kept_through: Option<Version>,
     /// The arrays for which that no longer holds, since a write needed their room.
-    #[serde(skip)]
     pub released: OrdSet<ArrayId>,
     /// The old versions that snapshots have let go, each with when, and who pays. A reader's pin may not
     /// have been reported yet, so they stay until every node has reported since.
@@ -93,9 +92,7 @@ pub(crate) struct Arrays {
     #[serde(skip)]
     pub copies: Copies,
     pub doubts: Doubts,
-    #[serde(skip)]
     pub successions: Successions,
-    #[serde(skip)]
     pub write_history: WriteHistory,
     /// Those that an entry has made or updated, while a rebuild wants to know.
     #[serde(skip)]

@@ -46,6 +46,7 @@ pub(crate) struct Mosaic {
     /// Where the last of them starts in the array.
     pub last_start: u64,
     pub series: Box<[SeriesId]>,
+    #[serde(with = "serde_bytes")]
     columns: Box<[u8]>,
     /// The offsets of its bytes, if they are all of a stretch of one series.
     pub stretch: Option<Range<u64>>,

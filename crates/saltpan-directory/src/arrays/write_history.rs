@@ -90,12 +90,6 @@ pub(crate) struct WriteHistory {
 }
 
 impl WriteHistory {
-    /// For a directory that was stored without one at `version`.
-    pub fn starting_after(version: Version) -> Self {
-        let (writes, holes) = (WriteLog::after(version), WriteLog::after(version));
-        Self { writes, holes, overstated: OrdMap::new(), unnoted: version }
-    }
-
     /// Takes the notes out of an array's maps.
     pub(super) fn take_from(&mut self, array: &mut Array) {
         let all = [array.map.notes.take(), array.overlay.notes.take()].into_iter().flatten();

@@ -32,11 +32,6 @@ struct Writes {
 }
 
 impl WriteLog {
-    /// One that lacks the writes up to `forgotten`.
-    pub fn after(forgotten: Version) -> Self {
-        Self { forgotten, ..Self::default() }
-    }
-
     /// Adds writes that are no older than any before them.
     pub fn extend<'a>(&mut self, id: ArrayId, writes: impl Iterator<Item = &'a (Version, Tile)>) {
         let mut writes = writes.peekable();

@@ -1,6 +1,5 @@
 //! Which module makes each change to the catalog, and freeing what has been deleted.
 
-use saltpan_proto::directory::Rules;
 use saltpan_proto::{ArrayId, CatalogChange, Error, Result, TxnId, User};
 
 use crate::Directory;
@@ -49,9 +48,7 @@ impl Directory {
                 return Err(Error::permission_denied("only an operator may set a quota"));
             }
             CatalogChange::SetQuota { uid, bytes } => {
-                if self.follows(Rules::Format9) {
-                    self.arrays.doubts.check_quota(uid)?;
-                }
+                self.arrays.doubts.check_quota(uid)?;
                 self.set_quota(uid, bytes);
             }
             CatalogChange::Settle { doubt, outcome } => {
@@ -101,9 +98,7 @@ impl Directory {
     fn free(&mut self, id: ArrayId) {
         let (name, published_at) = (self.arrays.name(id), self.arrays.published_at(id));
         let version = self.version;
-        if self.follows(Rules::Format9) {
-            self.note_successor(id, &name);
-        }
+        self.note_successor(id, &name);
         self.arrays.tree.free(id);
         self.arrays.update(id, |array| {
             array.map.clear(version);

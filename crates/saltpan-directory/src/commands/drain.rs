@@ -1,9 +1,8 @@
 //! Starting a drain, calling it off and ending it. The scheduler moves the shards, as it does for repair.
 
-use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use saltpan_proto::directory::{DrainMode, NodeState, Rules};
+use saltpan_proto::directory::{DrainMode, NodeState};
 use saltpan_proto::{Error, Incarnation, MAX_DRAIN_FILL_PERCENT, NodeId, Result, User};
 
 use crate::Directory;
@@ -41,13 +40,7 @@ impl Directory {
         if members.get(&node).is_some_and(|member| member.is_directory_only()) {
             return self.check_directory_fits_without(node);
         }
-        let mut counted = Cow::Borrowed(self.membership());
-        if !self.follows(Rules::Format9) {
-            // Format 8 took a pool to have only the domains that were up, unless the node was down.
-            let is_down = self.nodes.state(node) == Some(NodeState::Down);
-            counted.to_mut().members.retain(|&id, it| is_down || id == node || it.takes_shards());
-        }
-        counted.check_enough_without(node, &BTreeSet::new())?;
+        self.membership().check_enough_without(node, &BTreeSet::new())?;
         let others = self.nodes.up().filter(|&(other, _)| other != node);
         let held: u128 = members.keys().map(|&any| u128::from(self.series.held_bytes(any))).sum();
         let offered: u128 = others.map(|(_, member)| u128::from(member.capacity_bytes)).sum();

@@ -1,6 +1,6 @@
 //! Turns lock requests into claims, and reviews the waiters whose turn may have come.
 
-use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest, Rules};
+use saltpan_proto::directory::{Answer, Applied, BeginQuery, Commit, LockRequest};
 use saltpan_proto::{
     Axis, Declared, Error, ErrorKind, Index, Intent, Result, TxnId, Version, check_ranges,
 };
@@ -150,9 +150,7 @@ impl Directory {
     fn place(&mut self, request: Request, blocker: Option<Ticket>) {
         let ticket = request.ticket;
         self.locks.place(request, blocker, self.version);
-        if self.follows(Rules::Format9) {
-            self.locks.note_grant_to_part(ticket);
-        }
+        self.locks.note_grant_to_part(ticket);
     }
 
     fn admit(&self, asked: LockRequest, budget: &StepBudget) -> Result<Placement> {
@@ -200,7 +198,7 @@ impl Directory {
 
     fn check_deadlock(&self, request: &Request, budget: &StepBudget) -> Result<()> {
         match request.claims.first() {
-            Some(claim) if self.locks.would_deadlock(request, self.rules, budget)? => {
+            Some(claim) if self.locks.would_deadlock(request, budget)? => {
                 Err(Error::deadlock(format!(
                     "this thread would wait for ever for array {:?}, because of a transaction or batch that it has open; declare all the ranges in one transaction",
                     self.arrays.name(claim.array)
@@ -314,7 +312,7 @@ impl Directory {
         }
         let blocker = self.locks.find_blocker(&request, budget)?;
         // A lock that it waits for may have become a batch's since it asked.
-        let is_batchs = |it: &Request| it.holds_for_batch_against(&request, self.rules);
+        let is_batchs = |it: &Request| it.holds_for_batch_against(&request);
         if blocker.is_some() && self.locks.holders_blocking(&request, budget).any(is_batchs) {
             self.check_deadlock(&request, budget)?;
         }

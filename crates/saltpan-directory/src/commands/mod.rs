@@ -17,7 +17,6 @@ pub(crate) mod map_changes;
 mod moved_bytes;
 pub(crate) mod outliner;
 pub(crate) mod overlays;
-pub(crate) mod planting;
 pub(crate) mod publishing;
 pub(crate) mod purge;
 pub(crate) mod relocate;

@@ -140,7 +140,7 @@ fn order_of(grid: &Grid, tile: &Tile, axis: Option<usize>) -> [u64; 5] {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use saltpan_proto::{ArraySpec, Axis, Index, SeriesId, Version, codec};
+    use saltpan_proto::{ArraySpec, Axis, Index, SeriesId, Version, schema};
 
     use super::*;
     use crate::rules::writes::outline;
@@ -168,7 +168,7 @@ mod tests {
                 if let Some(made) = outliner.advance(&map, &StepBudget::of_steps(steps)) {
                     break made;
                 }
-                outliner = codec::decode(&codec::encode(&outliner)).unwrap();
+                outliner = schema::decode(&schema::encode(&outliner)).unwrap();
             };
             let runs = map.within(0..u64::MAX).map(|it| it.piece());
             let tiles = map.tiles().iter().map(|it| it.tile.clone()).collect();

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use saltpan_proto::directory::{Applied, Revised, Rules};
+use saltpan_proto::directory::{Applied, Revised};
 use saltpan_proto::{ArrayId, Committed, Error, Grid, Piece, Reason, Result, Tile, TxnId, User};
 
 use crate::Directory;
@@ -115,7 +115,7 @@ impl Directory {
         };
         // The batch that is being published may append, and get its version before this one.
         let mut measured = batch.lengths.keys().filter_map(|&id| self.arrays.get(id));
-        if self.follows(Rules::Format9) && measured.any(Array::is_being_published) {
+        if measured.any(Array::is_being_published) {
             return Ok(Attempt::Busy);
         }
         let mut growth = BTreeMap::new();
@@ -146,7 +146,7 @@ impl Directory {
         });
         self.check_ranges_of_batch(txn, budget)?;
         let has_edits = revised.is_some_and(|it| it.revision.has_edits());
-        if changes_any || (has_edits && self.follows(Rules::Format9)) {
+        if changes_any || has_edits {
             self.check_lengths(batch.lengths.values())?;
         }
         // The batch's own user has been paying all along.

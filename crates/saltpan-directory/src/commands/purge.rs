@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use saltpan_proto::directory::Rules;
 use saltpan_proto::{ArrayId, Conflict, Result, User, Version, check_name};
 use serde::{Deserialize, Serialize};
 
@@ -53,13 +52,12 @@ impl Directory {
         self.arrays.doubts.check_name(name)?;
         let deleted = (self.arrays.old())
             .filter(|it| it.is_deleted() && it.spec.name == name && it.target.is_none());
-        let in_doubt =
-            self.arrays.doubts.deleted_snapshots().filter(|_| self.follows(Rules::Format9));
+        let in_doubt = self.arrays.doubts.deleted_snapshots();
         let snapshots = self.catalog.snapshots.values().map(Arc::as_ref).chain(in_doubt);
         let listed = snapshots.filter_map(|snapshot| Some(snapshot.arrays.named(name)?.id));
         let captured = self.arrays.capture.as_ref().and_then(|capture| {
             let array = self.arrays.get(capture.tree.find(name)?)?;
-            (capture.has(array) || !self.follows(Rules::Format9)).then_some(array.id)
+            capture.has(array).then_some(array.id)
         });
         let named = self.names().named(name).into_iter().map(|it| it.id);
         let mut found = BTreeSet::from_iter(named.chain(listed).chain(captured));
@@ -137,9 +135,7 @@ impl Directory {
         for (owner, old_bytes, new_bytes) in charges {
             self.recharge_snapshot(owner, old_bytes, new_bytes);
         }
-        if self.follows(Rules::Format9) {
-            self.purge_snapshots_in_doubt(purge);
-        }
+        self.purge_snapshots_in_doubt(purge);
     }
 
     /// A snapshot whose deletion is in doubt must not come back with what has been purged.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::directory::{Commit, Revised, Rules};
+use saltpan_proto::directory::{Commit, Revised};
 use saltpan_proto::{ArrayId, Edit, Error, Reason, Result, Revision, User};
 
 use crate::Directory;
@@ -29,7 +29,7 @@ impl Directory {
         check_moves_no_bytes(revision)?;
         let checked = self.check_revision(&user, revision, *fresh_id, written.collect(), budget)?;
         let Some(checked) = checked else { return Ok(Attempt::Busy) };
-        if revision.has_edits() && self.follows(Rules::Format9) {
+        if revision.has_edits() {
             self.check_lengths(&commit.lengths)?;
         }
         let attempt = self.commit(commit, budget)?;
@@ -82,7 +82,7 @@ impl Directory {
                 return Err(Error::bad_value("an array is named twice; name each once"));
             }
             let renames = revision.edits.iter().any(|it| matches!(it, Edit::Rename { .. }));
-            if renames && self.follows(Rules::Format9) {
+            if renames {
                 self.check_reveals_no_loss(&plan.tree, budget)?;
             }
             let restored = self.check_quota_to_restore(revision, &plan, budget)?;

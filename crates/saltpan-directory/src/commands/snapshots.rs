@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use saltpan_proto::directory::Rules;
 use saltpan_proto::{
     ArrayId, ArrayInfo, Error, GroupInfo, Result, STAGING_PREFIX, TxnId, User, check_name,
 };
@@ -54,10 +53,7 @@ impl Directory {
         let begun = self.catalog.unfinished.as_ref().filter(|it| it.txn == txn);
         let begun = begun.cloned().zip(self.arrays.capture.clone());
         let is_new = begun.is_none();
-        if is_new
-            && self.follows(Rules::Format9)
-            && let Some(wait) = self.check_earlier_snapshots(user.uid)?
-        {
+        if is_new && let Some(wait) = self.check_earlier_snapshots(user.uid)? {
             return Ok(wait);
         }
         let (mut unfinished, capture) =
@@ -112,10 +108,7 @@ impl Directory {
         let snapshot =
             Snapshot { name, owner, version, created_s, ancestors, ..Snapshot::default() };
         let (purged, has_met_arrays, has_met_readable, listed_to, saved) = Default::default();
-        let (user, mut tree) = (user.clone(), self.arrays.tree.clone());
-        if !self.follows(Rules::Format9) && prefix.trim_end_matches('/').is_empty() {
-            tree.detach_like_job_records(version);
-        }
+        let (user, tree) = (user.clone(), self.arrays.tree.clone());
         (
             Unfinished { txn, snapshot, purged, has_met_arrays, has_met_readable },
             Capture { version, user, prefix, tree, listed_to, saved },

@@ -1,12 +1,10 @@
 //! Which array takes a deleted one's place. See [`crate::arrays::Successions`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use itertools::Itertools;
-use saltpan_proto::{Access, ArrayId, ArrayInfo, STAGING_PREFIX};
+use saltpan_proto::{Access, ArrayId, STAGING_PREFIX};
 
 use crate::Directory;
-use crate::snapshot::Snapshot;
 
 impl Directory {
     /// Notes that an array of this name is being freed. Whatever has the name by now has replaced it.
@@ -67,30 +65,6 @@ impl Directory {
             pairs.max_by_key(|&([_, copy], _)| arrays.published_at(copy))
         };
         arrays.successions.forms_with(id).into_iter().filter_map(with_copy).collect()
-    }
-
-    /// Format 8 did not record what replaced an array. It is taken to be what has the array's place in
-    /// its group, as the newest snapshot of it shows that, or else what has its last name.
-    pub(crate) fn find_successors_of_format_8(&mut self) {
-        let (arrays, mut pairs) = (&self.arrays, BTreeMap::new());
-        for snapshot in self.catalog.snapshots.values().sorted_by_key(|it| it.version) {
-            for saved in snapshot.arrays.iter().filter(|it| arrays.existing(it.id).is_err()) {
-                let namesake = || arrays.tree.find(&arrays.name(saved.id));
-                let heir = self.in_place_of(saved, snapshot).or_else(namesake);
-                pairs.extend(heir.map(|heir| (saved.id, heir)));
-            }
-        }
-        pairs.into_iter().for_each(|(id, heir)| self.succeed(id, heir));
-    }
-
-    fn in_place_of(&self, saved: &ArrayInfo, snapshot: &Snapshot) -> Option<ArrayId> {
-        let (home, leaf) = saved.spec.name.rsplit_once('/')?;
-        let key = format!("{home}/");
-        let group = match snapshot.groups.binary_search_by(|it| it.sort_key().cmp(&key)) {
-            Ok(at) => &*snapshot.groups[at],
-            Err(_) => snapshot.ancestors.iter().find(|it| it.name == home)?,
-        };
-        self.arrays.tree.child(group.id, leaf)
     }
 
     /// Another user's array is no successor: its owner could close or purge what is not theirs.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use saltpan_proto::directory::{Rules, SeenLength};
+use saltpan_proto::directory::SeenLength;
 use saltpan_proto::{ArrayId, Error, ErrorKind, Reason, Result, Selection, TxnId, User};
 
 use crate::Directory;
@@ -28,7 +28,7 @@ impl Directory {
 
     /// Checks every array that a batch has locked or staged for, as if one transaction had declared them.
     pub(crate) fn check_ranges_of_batch(&self, id: TxnId, budget: &StepBudget) -> Result<()> {
-        let Some(batch) = self.batches.get(id).filter(|_| self.follows(Rules::Format9)) else {
+        let Some(batch) = self.batches.get(id) else {
             return Ok(());
         };
         let requests = self.locks.of_batch(id, true).filter(|it| it.is_staged);
@@ -46,9 +46,7 @@ impl Directory {
         lengths: impl IntoIterator<Item = &'a SeenLength>,
     ) -> Result<()> {
         for seen in lengths {
-            if self.follows(Rules::Format9) {
-                self.not_gone(seen.array)?;
-            }
+            self.not_gone(seen.array)?;
             let Some(array) = self.arrays.get(seen.array) else { continue };
             let rows = array.spec.rows();
             if rows != seen.rows {
@@ -69,7 +67,7 @@ impl Directory {
     /// published, and must hold until it has its version.
     pub(crate) fn is_length_held(&self, array: ArrayId) -> bool {
         let mut batches = self.batches.being_published().filter_map(|id| self.batches.get(id));
-        self.follows(Rules::Format9) && batches.any(|it| it.lengths.contains_key(&array))
+        batches.any(|it| it.lengths.contains_key(&array))
     }
 
     /// A part comes after those that are staged, but its indexes count only the rows that are committed.
@@ -82,7 +80,7 @@ impl Directory {
             let staged = self.arrays.get(ArrayId::staging(batch, seen.array, true));
             staged.is_some_and(|it| it.spec.rows() > 0)
         };
-        match lengths.into_iter().find(has_staged_rows).filter(|_| self.follows(Rules::Format9)) {
+        match lengths.into_iter().find(has_staged_rows) {
             Some(seen) => Err(Error::bad_value(format!(
                 "this batch has appended to array {:?}, and a part's range cannot reach those rows; give it a start and a stop within the array, or use it in a later batch",
                 self.arrays.name(seen.array)
@@ -102,12 +100,6 @@ impl Directory {
     /// Whether some of a hidden array is lost. Its bytes must then not become visible. Fails if that
     /// is not known yet, because their holders are joining or awaited.
     pub(crate) fn has_lost_bytes(&self, hidden: &Array, budget: &StepBudget) -> Result<bool> {
-        if !self.follows(Rules::Format9) {
-            let (map, serves) = ((hidden.id, &hidden.map), |it| self.series.liveness().serves(it));
-            let (mut runs, tiles) =
-                self.losses().unreadable(map, self.version, 0..u64::MAX, serves, budget);
-            return Ok(runs.next().is_some() || !tiles.is_empty());
-        }
         let all = Selection::contiguous(0..hidden.spec.bytes());
         let map = MapAt { array: (hidden, self.version), staged: None };
         if all.is_empty() {

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::directory::Rules;
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArraySpec, Doubt, Error, GroupInfo, Outcome, Result, STAGING_PREFIX, User,
     Version,
@@ -178,9 +177,7 @@ impl Directory {
         }
         unused.iter().for_each(|&id| self.arrays.tree.delete(id, now));
         self.free_deleted(unused);
-        if self.follows(Rules::Format9) {
-            copies.into_iter().for_each(|(original, copy)| self.join_copy(original, copy));
-        }
+        copies.into_iter().for_each(|(original, copy)| self.join_copy(original, copy));
         Ok(())
     }
 

@@ -49,7 +49,6 @@ impl Directory {
             version: self.version,
             catalog: self.catalog.clone(),
             arrays: self.arrays.clone(),
-            rules: self.rules,
             ..Self::default()
         };
         trial.restore_names(doubt, fresh_id, Copies::Blank).ok()?;

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::directory::Rules;
 use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
 
 use super::claim::keys_of_byte;
@@ -21,7 +20,7 @@ const PASSING_STEPS: u64 = 64 << 10;
 enum Search {
     /// Waiting in the queue counts too.
     RightToPass,
-    Deadlock(Rules),
+    Deadlock,
 }
 
 impl Locks {
@@ -94,14 +93,9 @@ impl Locks {
     }
 
     /// Whether waiting would close a cycle of threads that each hold what another wants.
-    pub fn would_deadlock(
-        &self,
-        request: &Request,
-        rules: Rules,
-        budget: &StepBudget,
-    ) -> Result<bool> {
-        let found = self.holds_any(request)
-            && self.depends_on(request, request, Search::Deadlock(rules), budget);
+    pub fn would_deadlock(&self, request: &Request, budget: &StepBudget) -> Result<bool> {
+        let found =
+            self.holds_any(request) && self.depends_on(request, request, Search::Deadlock, budget);
         budget.check().map(|()| found)
     }
 
@@ -148,7 +142,7 @@ impl Locks {
             for holder in self.holders_blocking(waiter, budget) {
                 let batch = holder.asked.batch.filter(|_| match search {
                     Search::RightToPass => holder.is_staged,
-                    Search::Deadlock(rules) => holder.holds_for_batch_against(waiter, rules),
+                    Search::Deadlock => holder.holds_for_batch_against(waiter),
                 });
                 if holder.owner() == asker.owner()
                     || (batch.is_some() && batch == asker.asked.batch)

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use saltpan_proto::directory::{LockOwner, LockRequest, Rules};
+use saltpan_proto::directory::{LockOwner, LockRequest};
 use saltpan_proto::{ArrayId, Incarnation, NodeId, TxnId, Version};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -64,10 +64,9 @@ impl Request {
         self.is_staged && self.asked.batch == other.asked.batch
     }
 
-    /// Whether `waiter` cannot have these locks before their batch ends. Format 8 counted only staged parts.
-    pub fn holds_for_batch_against(&self, waiter: &Self, rules: Rules) -> bool {
-        let is_of_another = self.asked.batch.is_some() && self.asked.batch != waiter.asked.batch;
-        is_of_another && (self.is_staged || rules >= Rules::Format9)
+    /// Whether `waiter` cannot have these locks before their batch ends.
+    pub fn holds_for_batch_against(&self, waiter: &Self) -> bool {
+        self.asked.batch.is_some() && self.asked.batch != waiter.asked.batch
     }
 
     pub fn is_due(&self) -> bool {

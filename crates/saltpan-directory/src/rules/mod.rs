@@ -5,6 +5,7 @@ pub(crate) mod losses;
 pub(crate) mod names;
 pub(crate) mod permissions;
 pub(crate) mod protection;
+pub(crate) mod room;
 pub(crate) mod shares;
 pub(crate) mod verdicts;
 pub(crate) mod writes;

@@ -274,9 +274,9 @@ fn the_tiles_of_a_batch_are_outlined_over_many_entries() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[2000, 400]));
     let batch = batch_of_many_tiles(&mut pool, array);
-    let before = codec::encode(&pool.directory).len();
+    let before = schema::encode(&pool.directory).len();
     assert_eq!(pool.log(Command::Publish { txn: batch }), Ok(Applied::Busy));
-    let added = codec::encode(&pool.directory).len().saturating_sub(before);
+    let added = schema::encode(&pool.directory).len().saturating_sub(before);
     assert!(added < 64 << 10, "{added} bytes of outlines in one entry");
 }
 
@@ -298,9 +298,10 @@ fn a_batch_whose_outline_is_half_made_survives_snapshots_and_can_be_refused() {
     }
     let half_made = pool.directory.clone();
     pool.must(Command::Refuse { txn: batch });
-    // The outliners are the first of the three tables with which this part ends.
-    let stored = codec::encode(&saltpan_directory::Format8(pool.directory.clone()));
-    assert!(stored.ends_with(&[0; 3]), "its outliner is left behind");
+    assert!(
+        format!("{:?}", pool.directory).contains("outliners: {}"),
+        "its outliner is left behind"
+    );
     assert!(all(&pool) == before);
 
     pool.directory = half_made;

@@ -134,7 +134,7 @@ fn a_begin_of_5000_columns_gets_one_page_of_the_map() {
     let ranges = (0..5000).map(|n| (Declared { array, intent: read(n) }, None)).collect();
     let query = BeginQuery { user: user(1), ranges, at: None, batch: None, reader: None };
     let answer = pool.directory.query(&Query::Begin(vec![query; 64])).unwrap();
-    assert!(codec::encode(&answer).len() < 4 << 20);
+    assert!(schema::encode(&answer).len() < 4 << 20);
     let Answer::Begin(begins) = answer else { panic!("{answer:?}") };
     assert_eq!(begins[0].as_ref().unwrap().first_pages.iter().flatten().count(), 1);
     assert!(
@@ -219,7 +219,7 @@ proptest! {
                     Command::Lock(LockRequest { txn, user: user(1), owner, ranges, batch: None, may_wait: false, despite_drain: false })
                 }
             };
-            let mut restarted: Directory = codec::decode(&codec::encode(&pool.directory)).unwrap();
+            let mut restarted: Directory = schema::decode(&schema::encode(&pool.directory)).unwrap();
             let version = Version(pool.version().0 + 1);
             let applied = pool.directory.apply_within(version, command.clone(), allowance);
             prop_assert_eq!(restarted.apply_within(version, command, allowance), applied);

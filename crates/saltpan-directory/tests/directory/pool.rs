@@ -528,16 +528,25 @@ impl Pool {
 
     /// Carries on from a snapshot. Its indexes are built from nothing, so they check the others.
     pub fn restore(&mut self) {
-        let named = rmp_serde::to_vec_named(&self.directory).expect("a checkpoint can hold it");
-        let mut read: Directory = rmp_serde::from_slice(&named).expect("it reads back");
+        let snapshot = schema::encode(&self.directory);
+        // A node sets flash aside by this bound. Locks have a limit of their own.
+        let most_bytes = self.directory.footprint_bytes() / 3 + (16 << 10);
+        let locks = self.directory.query(&Query::Locks { from: Default::default() });
+        let has_locks = matches!(locks, Ok(Answer::Locks(page)) if !page.locks.is_empty());
+        assert!(
+            has_locks || snapshot.len() as u64 <= most_bytes,
+            "{} > {most_bytes}",
+            snapshot.len()
+        );
+        let mut read: Directory = schema::decode(&snapshot).expect("it decodes");
         read.recount();
-        assert_eq!(codec::encode(&read), codec::encode(&self.directory));
-        let restored = codec::decode(&codec::encode(&self.directory)).expect("it decodes");
+        assert_eq!(schema::encode(&read), snapshot);
+        let restored = schema::decode(&snapshot).expect("it decodes");
         assert!(self.directory == restored, "a snapshot changed the directory");
         self.directory = restored;
-        let frozen = Arc::new((self.directory.freeze(), codec::encode(&self.directory).to_vec()));
+        let frozen = Arc::new((self.directory.freeze(), snapshot.to_vec()));
         if let Some(last) = self.frozen.replace(frozen) {
-            assert!(codec::encode(&last.0) == last.1, "a frozen copy has changed");
+            assert!(schema::encode(&last.0) == last.1, "a frozen copy has changed");
         }
     }
 }

@@ -102,7 +102,7 @@ fn a_sweep_of_60_tb_is_an_entry_for_each_writer_and_an_order_for_each_holder() {
     let status = pool.status();
     assert_eq!((status.map_entries, status.extents, pool.garbage.len()), (1000, 954_000, 8000));
     assert!(pool.directory.footprint_bytes() < 32 * MIB);
-    assert!((codec::encode(&pool.directory).len() as u64) < 5 * MIB);
+    assert!((schema::encode(&pool.directory).len() as u64) < 5 * MIB);
 }
 
 #[test]

@@ -337,7 +337,7 @@ fn listings_come_in_bounded_pages_that_miss_nothing() {
             let Ok(Answer::Arrays(page)) = pool.directory.query(&Query::Arrays(listing)) else {
                 panic!("no page")
             };
-            assert!(codec::encode(&page).len() < 3 << 19);
+            assert!(schema::encode(&page).len() < 3 << 19);
             listed.extend(page.items.into_iter().map(|array| array.spec.name));
             if page.is_last {
                 break;

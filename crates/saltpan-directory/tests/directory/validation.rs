@@ -1,18 +1,11 @@
 //! Transactions, batches and renames are judged alike when they take effect.
 
-use saltpan_directory::Format8;
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
 use crate::pool::*;
 
 impl Pool {
-    /// From now on it decides entries as if release 0.3 had logged them.
-    fn follow_format_8(&mut self) {
-        let stored = codec::encode(&Format8(self.directory.clone()));
-        self.directory = codec::decode(&stored).expect("it decodes");
-    }
-
     pub fn replace(&mut self, uid: u32, from: &str, to: &str) -> Result<ArrayId> {
         let names = vec![(from.into(), to.into())];
         self.edit(uid, Edit::Rename { names, replace: true, inherit: false })
@@ -48,11 +41,6 @@ fn staged_writes_depend_on_the_arrays_that_were_only_locked() {
             matches!(closed, Err(Error { kind: ErrorKind::PermissionDenied, .. })),
             "{closed:?}"
         );
-        let replayed = publish_after(stages_itself, |pool| {
-            pool.follow_format_8();
-            replace(pool);
-        });
-        assert!(matches!(replayed, Ok(Applied::Committed(_))));
     }
 }
 
@@ -106,9 +94,6 @@ fn a_hidden_array_gets_no_name_while_some_of_it_is_lost() {
         Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
     ));
 
-    let mut replayed = pool.clone();
-    replayed.follow_format_8();
-    assert!(publish(&replayed).is_ok());
     pool.write(new, 0..8);
     assert!(publish(&pool).is_ok());
 }
@@ -165,30 +150,4 @@ fn a_grant_to_a_part_may_close_the_cycle() {
     pool.close(stranger);
     assert!(pool.holds(first) && !is_deadlocked(&pool, between));
     assert_eq!(waiting.map(|it| is_deadlocked(&pool, it)), [false, true]);
-}
-
-/// TOL13.
-#[test]
-fn an_array_that_format_8_saved_under_two_names_gets_one_successor() {
-    let mut pool = Pool::new(3);
-    pool.follow_format_8();
-    let snapshot =
-        |name: &str| CatalogChange::CreateSnapshot { name: name.into(), prefix: String::new() };
-    let [old, archived, _] =
-        ["incoming/a", "rewrite", "archive/a"].map(|it| pool.create(spec(it, &[8])));
-    pool.catalog(1, snapshot("2")).unwrap();
-    pool.replace(1, "incoming/a", "archive/a").unwrap();
-    pool.catalog(1, snapshot("1")).unwrap();
-    pool.replace(1, "rewrite", "archive/a").unwrap();
-    pool.create(spec("incoming/a", &[8]));
-    pool.must(Command::Maintenance(Maintenance::AdoptRules(Rules::Format9)));
-    for (name, mode) in [("archive/a", 0o400), ("incoming/a", 0o644)] {
-        let edit =
-            Edit::SetAccess { name: name.into(), owner: None, group: None, mode: Some(mode) };
-        pool.edit(1, edit).unwrap();
-    }
-    let query =
-        Query::Accesses { arrays: vec![old, archived], version: pool.version(), is_kept: false };
-    let Ok(Answer::Accesses(found)) = pool.directory.query(&query) else { panic!() };
-    assert_eq!([found[0][0].mode, found[1][0].mode], [0o400; 2]);
 }

@@ -1,6 +1,6 @@
 //! Changes to the directory. Applying one twice does no harm, so any of them may be sent again.
 //!
-//! They are stored in the log, by position. So they, and every type in them, grow only by a last variant.
+//! They are stored in the log: see [`schema`](crate::schema) before changing them.
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
 use serde::{Deserialize, Serialize};
@@ -173,23 +173,8 @@ pub enum Maintenance {
     StopAwaiting { nodes: Vec<NodeId> },
     /// Keeps some of an array's tiles that lie side by side as one entry of its map.
     JoinTiles { array: ArrayId },
-    /// The entries that follow are decided by these rules. A leader that finds earlier ones logs this first.
-    AdoptRules(Rules),
     /// Like `Release`, of these arrays' versions alone, and for every silent node at once.
     ReleaseArrays { node: NodeId, lapsed_at: Version, arrays: Vec<ArrayId> },
-}
-
-/// How commands are decided. An entry is always replayed by the rules under which it was logged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Rules {
-    Format8,
-    #[default]
-    Format9,
-}
-
-impl Rules {
-    /// Those of a new pool, and of every entry that this release logs.
-    pub const CURRENT: Self = Self::Format9;
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.
@@ -237,7 +222,6 @@ pub struct SeenLength {
     pub array: ArrayId,
     pub rows: u64,
     /// The index names only rows beyond that length. No logged command is decided by this.
-    #[serde(alias = "is_from_end")]
     pub is_exceeded: bool,
 }
 

@@ -13,7 +13,7 @@ mod slowness;
 
 pub use command::{
     Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Revised,
-    Rules, SeenLength, Stage,
+    SeenLength, Stage,
 };
 pub use heartbeat::{
     Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, ProgramNeeds, REBOOT_GRACE,

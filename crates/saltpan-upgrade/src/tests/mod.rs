@@ -1,2 +1,3 @@
 mod choice;
+mod fields;
 mod power_cuts;

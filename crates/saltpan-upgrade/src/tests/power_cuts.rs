@@ -9,14 +9,14 @@ use anyhow::Result;
 use bytes::Bytes;
 use saltpan_consensus::implant::read_if_present;
 use saltpan_consensus::{Config, inspect};
-use saltpan_proto::NodeId;
+use saltpan_proto::{NodeId, schema};
 use saltpan_runtime::Disk;
 use saltpan_runtime::fake::{FakeDisk, FakeHost, World};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::document::{Record, encode};
-use crate::{Checkpoint, Evidence, Mark, Plan, Replica, Stage};
+use crate::document::Record;
+use crate::{Checkpoint, Evidence, Format, Mark, Plan, Replica, Stage};
 
 /// What 0.2's `saltpan checkpoint` made of node 0 in tests/formats/1b35f8d7-killed.tar.xz. It has
 /// locks, an open batch, and confirmed commits in its tail.
@@ -42,7 +42,7 @@ impl Mark for Booted<'_> {
         Ok(())
     }
 
-    fn kept(&self) -> Result<Arc<dyn Disk>> {
+    fn kept(&self, _: Format) -> Result<Arc<dyn Disk>> {
         Ok(self.0.kept.mount(self.1))
     }
 }
@@ -89,7 +89,8 @@ fn the_power_may_fail_at_any_step_and_any_number_of_times() {
     for first_ms in 0..250 {
         World::run(first_ms, async |world| {
             let [live, kept] = [(); 2].map(|()| FakeDisk::new(&world));
-            let (node, observer) = (Node { live, kept, stage: Stage::Old.into() }, world.boot());
+            let (node, observer) =
+                (Node { live, kept, stage: Stage::Old(Format::V7).into() }, world.boot());
             let (live, kept) = (node.live.mount(&observer), node.kept.mount(&observer));
             for (name, bytes) in &old {
                 let file = live.open(name).await.unwrap();
@@ -99,8 +100,11 @@ fn the_power_may_fail_at_any_step_and_any_number_of_times() {
             let first = Duration::from_millis(first_ms);
             for limit in [first, world.rng().millis(0..150), Duration::from_secs(60)] {
                 let host = world.boot();
-                let mut replica =
-                    Replica { live: node.live.mount(&host), mark: Booted(&node, &host) };
+                let mut replica = Replica {
+                    live: node.live.mount(&host),
+                    mark: Booted(&node, &host),
+                    owner: (own.pool, own.node),
+                };
                 if let Ok(converted) = timeout(limit, replica.convert(&plan)).await {
                     converted.unwrap();
                 }
@@ -109,7 +113,7 @@ fn the_power_may_fail_at_any_step_and_any_number_of_times() {
                 node.kept.cut_power();
                 let stage = node.stage.get();
                 first_cuts.extend((limit == first).then_some(stage));
-                let whole = if stage == Stage::Old { &live } else { &kept };
+                let whole = if stage == Stage::Old(Format::V7) { &live } else { &kept };
                 assert!(files_of(&**whole).await == old, "{stage:?} after {limit:?}");
                 if stage == Stage::Done {
                     let found = inspect(live.clone(), &config).await.unwrap();
@@ -123,7 +127,7 @@ fn the_power_may_fail_at_any_step_and_any_number_of_times() {
             assert_eq!(node.stage.get(), Stage::Done);
         });
     }
-    for stage in [Stage::Old, Stage::Converting, Stage::Done] {
+    for stage in [Stage::Old(Format::V7), Stage::Converting(Format::V7), Stage::Done] {
         assert!(first_cuts.iter().filter(|&&it| it == stage).count() > 10, "{stage:?}");
     }
 }
@@ -132,6 +136,6 @@ fn the_power_may_fail_at_any_step_and_any_number_of_times() {
 #[test]
 fn every_machine_converts_a_state_to_the_same_bytes() {
     let own = Checkpoint::parse(CHECKPOINT).unwrap();
-    let [one, other] = [(); 2].map(|()| encode(plan().log_for(&own).unwrap().directory).unwrap());
+    let [one, other] = [(); 2].map(|()| schema::encode(plan().log_for(&own).unwrap().directory));
     assert!(one == other);
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use raft::ReadState;
 use saltpan_directory::{Directory, Scheduler};
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId, TxnId, Version, codec};
+use saltpan_proto::{Error, NodeId, TxnId, Version, schema};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -109,7 +109,7 @@ impl Leadership {
         // Few commands are held back, so they are decoded only in the states that call for it.
         let (directory, is_behind) = (&state.directory, self.scheduler.is_none());
         if (is_behind || directory.has_doubts() || directory.has_unfreed_groups())
-            && let Ok(Record::Command(command, _)) = codec::decode(&submission.record)
+            && let Ok(Record::Command(command, _)) = schema::decode(&submission.record)
         {
             // It may have yet to apply a deletion that has been confirmed.
             if is_behind && Directory::may_wait_for_freeing(&command) {

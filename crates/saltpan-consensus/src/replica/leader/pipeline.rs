@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Directory, first_allowance, next_allowance};
-use saltpan_proto::directory::{Command, Maintenance, Rules};
-use saltpan_proto::{NodeId, TxnId, codec};
+use saltpan_proto::directory::{Command, Maintenance};
+use saltpan_proto::{NodeId, TxnId, schema};
 use saltpan_runtime::Caller;
 
 use super::proposals::{Charge, Proposals};
@@ -34,8 +34,6 @@ pub(in crate::replica) struct Pipeline {
     proposed: VecDeque<(u64, Waiter)>,
     /// The date that the log has been told, which it is at most once a second.
     logged_unix_s: u64,
-    /// Whether Raft has taken a batch of this leadership. The first brings the rules up to date.
-    has_proposed: bool,
     /// The last entry that may take long to apply.
     pub last_slow: u64,
 }
@@ -83,7 +81,7 @@ impl Pipeline {
     /// Queues a command whose allowance has run out, with a larger one.
     pub(super) fn queue_again(&mut self, waiter: Waiter, record: &[u8]) {
         if let Some(Charge { caller, allowance }) = waiter.charge
-            && let Ok(Record::Command(command, _)) = codec::decode(record)
+            && let Ok(Record::Command(command, _)) = schema::decode(record)
         {
             self.queue(Submission::new(caller, command, next_allowance(allowance)), waiter);
         }
@@ -124,13 +122,7 @@ impl Pipeline {
     }
 
     /// Hands Raft what is staged, and the commands whose turn has come.
-    pub fn propose(
-        &mut self,
-        now: Duration,
-        unix_s: u64,
-        directory: &Directory,
-        raft: &mut RaftNode,
-    ) {
+    pub fn propose(&mut self, now: Duration, unix_s: u64, raft: &mut RaftNode) {
         let (mut batch, mut batch_bytes) = (std::mem::take(&mut self.staged), 0);
         while batch_bytes < MAX_BATCH_BYTES
             && let Some((charge, (entry, waiter))) = self.queued.poll(now)
@@ -145,10 +137,6 @@ impl Pipeline {
             let date = Record::Command(Command::Maintenance(Maintenance::SetDate { unix_s }), 0);
             batch.insert(0, (entry_of(&date), Waiter::default()));
         }
-        if !self.has_proposed && !directory.follows(Rules::CURRENT) {
-            let adopt = Command::Maintenance(Maintenance::AdoptRules(Rules::CURRENT));
-            batch.insert(0, (entry_of(&Record::Command(adopt, 0)), Waiter::default()));
-        }
         let (entries, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let waiters = (raft.last().index + 1..).zip(waiters);
         let proposal = Message {
@@ -158,7 +146,7 @@ impl Pipeline {
             ..Message::default()
         };
         if raft.raw.raft.step(proposal).is_ok() {
-            (self.logged_unix_s, self.has_proposed) = (unix_s, true);
+            self.logged_unix_s = unix_s;
             for (index, waiter) in waiters {
                 if waiter.charge.is_none_or(|charge| charge.allowance > MAX_QUICK_STEPS) {
                     self.last_slow = index;
@@ -211,5 +199,5 @@ impl Pipeline {
 }
 
 fn entry_of(record: &Record) -> Entry {
-    Entry { data: codec::encode(record), ..Entry::default() }
+    Entry { data: schema::encode(record), ..Entry::default() }
 }

@@ -7,7 +7,7 @@ use raft::ProgressState;
 use raft::prelude::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2};
 use saltpan_proto::directory::Maintenance;
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::{NodeId, codec};
+use saltpan_proto::{NodeId, schema};
 
 use crate::lineage::{Branch, Cause};
 use crate::reconfiguration::{Observation, Step, electorate};
@@ -72,7 +72,7 @@ impl VoterMonitor {
         // If Raft has no room for it now, the next tick proposes it again.
         let _ = raft
             .raw
-            .propose_conf_change(codec::encode(&next).into(), conf_change(voter_set, &next));
+            .propose_conf_change(schema::encode(&next).into(), conf_change(voter_set, &next));
     }
 
     fn find_lost(
@@ -173,7 +173,7 @@ pub(in crate::replica) fn log_branch(
     let mut change = ConfChangeV2::default();
     change.changes.push(ConfChangeSingle { change_type, node_id, ..Default::default() });
     // If Raft has no room for it now, the next turn proposes it again.
-    if raft.raw.propose_conf_change(codec::encode(&next).into(), change).is_ok() {
+    if raft.raw.propose_conf_change(schema::encode(&next).into(), change).is_ok() {
         cx.shared.consent.lock().withdraw();
     }
     (!is_rebuilt).then_some(wait)

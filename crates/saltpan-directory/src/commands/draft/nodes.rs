@@ -1,6 +1,5 @@
 //! The edits that make and delete arrays and groups.
 
-use saltpan_proto::directory::Rules;
 use saltpan_proto::team::user_of_job_record;
 use saltpan_proto::{Access, ArrayId, ArraySpec, Error, Result};
 
@@ -54,7 +53,6 @@ impl Draft<'_> {
             return Err(Error::permission_denied(format!("{name:?} is reserved for another user")));
         } else if let Some(uid) = user_of_job_record(name).filter(|&uid| uid != self.user.uid)
             && !self.user.operator
-            && self.directory.follows(Rules::Format9)
         {
             return Err(Error::permission_denied(format!(
                 "{name:?} is reserved for the jobs of user {uid}; choose another name"

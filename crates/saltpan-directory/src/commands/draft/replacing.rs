@@ -1,6 +1,5 @@
 //! The edits by which a new array stands for an old one.
 
-use saltpan_proto::directory::Rules;
 use saltpan_proto::{ArrayId, Result};
 
 use super::Draft;
@@ -34,8 +33,7 @@ impl Draft<'_> {
         let Some((old, new)) = old.and_then(|it| before.get(it)).zip(before.get(id)) else {
             return Ok(false);
         };
-        let is_rewrite = self.directory.follows(Rules::Format9)
-            && (old.may_write(user) && old.access.owner != user.uid)
+        let is_rewrite = (old.may_write(user) && old.access.owner != user.uid)
             && (!new.is_group && before.tree.is_hidden(id) && self.access(id).owner == user.uid);
         // Through another form of it, its maker could go on to close or purge the owner's.
         let has_forms = before.successions.key_of(id).is_some() || !self.plan.successors.is_empty();

@@ -1,42 +1,12 @@
 //! Giving the arrays of a converted directory their tree, and whether that fits the voters.
 
-use saltpan_proto::{ArrayId, Error, GroupInfo, Result};
+use crate::proto::{ArrayId, Error, GroupInfo, Result};
 
-use crate::Directory;
-use crate::arrays::Array;
-use crate::footprint::weight_with_purged;
-use crate::rules::shares::Shares;
-
-/// How far a directory is too large for its voters.
-pub struct Overflow {
-    /// What the smallest node that may vote has for it.
-    pub room_bytes: u64,
-    /// About the least room in which nobody is at their limit.
-    pub needed_bytes: u64,
-    /// The user who holds most.
-    pub uid: u32,
-    /// How much that is.
-    pub held_bytes: u64,
-}
+use crate::directory::Directory;
+use crate::directory::arrays::Array;
+use crate::directory::footprint::weight_with_purged;
 
 impl Directory {
-    /// None if its memory keeps nobody from writing, or from taking a backup.
-    pub fn overflow(&self) -> Option<Overflow> {
-        let (mut nodes, usage) = (self.nodes.clone(), &self.arrays.usage);
-        let (held_bytes, uid) =
-            usage.users().map(|it| (usage.total_of(it).memory_bytes, it)).max()?;
-        while !(Shares { nodes: &nodes, ..self.shares() }).has_memory_for_all() {
-            nodes.room_bytes += nodes.room_bytes / 64 + (1 << 20);
-        }
-        let (room_bytes, needed_bytes) = (self.nodes.room_bytes, nodes.room_bytes);
-        (needed_bytes > room_bytes).then_some(Overflow {
-            room_bytes,
-            needed_bytes,
-            uid,
-            held_bytes,
-        })
-    }
-
     /// Builds the tree of a directory that has none. `groups` come parents first. Each of `arrays` is
     /// the id and the position of one that is not deleted, and has its whole name in its spec.
     pub fn plant_tree(&mut self, groups: &[GroupInfo], arrays: &[(ArrayId, u64)]) -> Result<()> {
@@ -44,10 +14,7 @@ impl Directory {
         for group in groups {
             let GroupInfo { id, access, position, unsettled, modified_s, .. } = *group;
             if self.arrays.get(id).is_some() {
-                return Err(Error::bad_value(format!(
-                    "the id of group {:?} is in use",
-                    group.name
-                )));
+                return Err(Error::BadValue(format!("the id of group {:?} is in use", group.name)));
             }
             let texts = [&*group.attrs, &*group.layout];
             self.arrays.insert(Array::of_group(id, &group.name, texts, access, self.version));
@@ -79,7 +46,7 @@ impl Directory {
         let tree = &mut self.arrays.tree;
         let (parent, leaf) = tree.nearest(&name);
         if leaf.is_empty() || leaf.contains('/') || tree.group(parent).is_none() {
-            return Err(Error::bad_value(format!("{name:?} is taken, or has no group above it")));
+            return Err(Error::BadValue(format!("{name:?} is taken, or has no group above it")));
         }
         tree.insert(id, &name, is_group);
         tree.attach(id, (parent, leaf), Some(position), self.version);

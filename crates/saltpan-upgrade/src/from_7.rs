@@ -1,4 +1,4 @@
-//! The directory of format 7.1, as one of format 8, which this release goes on from.
+//! The directory of format 7.1, as one of format 9.
 //!
 //! The checkpoint names every field. So the maps, series, outcomes and all else that is stored as it
 //! was pass through, a field that is gone is ignored, and a field that is new must be set here.
@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
-use saltpan_directory::{Directory, Format8};
+use saltpan_format9::{ArrayId, STAGING_PREFIX, Version, empty_format_8, from_format_8};
 use saltpan_legacy::NewArray;
-use saltpan_proto::{ArrayId, PoolId, STAGING_PREFIX, Version};
+use saltpan_proto::PoolId;
 use serde::Serialize;
 
+use crate::UNREADABLE;
 use crate::catalog::{Catalog, Old};
-use crate::document::{Record, encode};
+use crate::document::Record;
 
 #[derive(Serialize)]
 struct Metadata<'a> {
@@ -29,19 +30,17 @@ struct Unjoined {
     count: usize,
 }
 
-pub(crate) fn convert(old: &[u8], pool: PoolId) -> Result<(Directory, Catalog)> {
-    const UNREADABLE: &str = "its checkpoint cannot be converted; please report this";
+pub(crate) fn convert(old: &[u8], pool: PoolId) -> Result<(Vec<u8>, Catalog)> {
     let catalog = rmp_serde::from_slice::<Old>(old).context(UNREADABLE)?.convert(pool)?;
-    let mut directory = with_new_fields(old, &catalog).context(UNREADABLE)?;
+    let format_8 = with_new_fields(old, &catalog).context(UNREADABLE)?;
     let kept = catalog.arrays.iter().map(|(&id, array)| (id, array.position));
     let placed = Vec::from_iter(kept.chain(catalog.dropped.iter().copied().zip(0..)));
-    directory.plant_tree(&catalog.groups, &placed).context(UNREADABLE)?;
-    Ok((directory, catalog))
+    Ok((from_format_8(&format_8, &catalog.groups, &placed).context(UNREADABLE)?, catalog))
 }
 
-fn with_new_fields(old: &[u8], catalog: &Catalog) -> Result<Directory> {
+fn with_new_fields(old: &[u8], catalog: &Catalog) -> Result<Vec<u8>> {
     // A table that the old format did not have starts as it does in a new pool.
-    let empty = encode(&Format8::default())?;
+    let empty = empty_format_8()?;
     let (empty, mut directory) = (Record::parse(&empty)?, Record::parse(old)?);
     directory.fill_from(&empty);
     directory.edit("nodes", |it| {
@@ -63,7 +62,7 @@ fn with_new_fields(old: &[u8], catalog: &Catalog) -> Result<Directory> {
     directory.edit("batches", |it| {
         it.edit_each("by_id", |batch| batch.edit_each("staging", |it| it.set("is_lent", &false)))
     })?;
-    Ok(directory.decode::<Format8>()?.0)
+    directory.to_bytes()
 }
 
 /// It may be a deleted one whose old versions are kept, or a batch's staging array.

@@ -1,21 +1,16 @@
-//! How the directory is stored, and how it goes on from what an earlier release stored.
-//!
-//! A Raft snapshot has two parts. The first is that of format 8. Its fields are known by their
-//! positions, so none may be added, removed or moved. All later state is in [`Additions`].
-//!
-//! The log after a snapshot must replay to the outcomes that were confirmed. So whatever changes the
-//! effect, the answer or the cost of a command asks [`Directory::follows`] first.
+//! A Raft snapshot has two parts. The first is all of format 8's, and has its fields by position.
+//! The second has format 9's [`Additions`]. [`Directory::follows`] says whose rules decide a command.
 
 use std::ops::Range;
 
+use crate::proto::directory::Rules;
+use crate::proto::{ArrayId, Version};
 use bytes::Bytes;
 use imbl::OrdSet;
-use saltpan_proto::directory::Rules;
-use saltpan_proto::{ArrayId, Version};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::Directory;
-use crate::arrays::{Successions, WriteHistory};
+use crate::directory::Directory;
+use crate::directory::arrays::{Successions, WriteHistory};
 
 /// The state that format 8 did not have. It is stored as MessagePack with named fields, and one that
 /// is missing gets its default. The fields that these are copies of are marked `#[serde(skip)]`.
@@ -98,17 +93,21 @@ impl<'de> Deserialize<'de> for Format8 {
     }
 }
 
-// `Directory::serialize` and `Directory::deserialize` are the derived, inherent ones: the first part.
-impl Serialize for Directory {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        #[derive(Serialize)]
-        struct Parts<'a>(#[serde(with = "Directory")] &'a Directory, Bytes);
+/// Both parts, for an encoding with named fields.
+#[derive(Serialize)]
+struct Named<'a> {
+    #[serde(with = "Directory")]
+    directory: &'a Directory,
+    additions: Additions,
+}
 
-        let additions = rmp_serde::to_vec_named(&Additions::of(self));
-        Parts(self, additions.map_err(ser::Error::custom)?.into()).serialize(serializer)
+impl Directory {
+    pub fn to_named(&self) -> Result<Vec<u8>, rmp_serde::encode::Error> {
+        rmp_serde::to_vec_named(&Named { directory: self, additions: Additions::of(self) })
     }
 }
 
+// `Directory::deserialize` is the derived, inherent one: the first part.
 impl<'de> Deserialize<'de> for Directory {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         #[derive(Deserialize)]

@@ -1,0 +1,28 @@
+//! What every change to an array's map is given.
+
+use std::ops::Range;
+
+use crate::proto::{ArrayId, SeriesId, Version};
+
+use crate::directory::series::{Reference, SeriesTable};
+
+/// Who changes a map, and when.
+pub(crate) struct Edit<'a> {
+    pub array: ArrayId,
+    pub version: Version,
+    pub series: &'a mut SeriesTable,
+}
+
+impl<'a> Edit<'a> {
+    pub fn new(array: ArrayId, version: Version, series: &'a mut SeriesTable) -> Self {
+        Self { array, version, series }
+    }
+
+    pub(super) fn refer(&mut self, reference: &Reference, span: &Range<u64>) -> u64 {
+        self.series.refer(reference, self.array, span, self.version)
+    }
+
+    pub(super) fn retire(&mut self, id: SeriesId, len: u64) -> u64 {
+        self.series.retire(id, len, self.version)
+    }
+}

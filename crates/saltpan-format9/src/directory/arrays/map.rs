@@ -1,0 +1,498 @@
+//! An array's map from bytes to series, at every version that is kept.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::proto::directory::ArrayWrite;
+use crate::proto::{ArrayId, Grid, Piece, Result, Source, Tile, Version};
+use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
+
+use super::changes::ChangeLog;
+use super::edit::Edit;
+use super::live::LiveMap;
+use super::mosaic::{Member, Mosaic, Mosaics};
+use super::retired::Retired;
+use super::segment::Segment;
+use super::tiles::{self, TileSegment};
+use super::write_history::Notes;
+use crate::directory::budget::{PIECE_STEPS, RETIRE_STEPS, StepBudget, TILE_STEPS};
+use crate::directory::footprint::{ENTRY_BYTES, HOLE_BYTES};
+use crate::directory::index::spans::length;
+use crate::directory::series::SeriesTable;
+
+/// The most pieces in a page.
+pub(crate) const PAGE_PIECES: usize = 1024;
+/// One answer looks at about this many tiles of each size class.
+const PAGE_TILES: usize = 2048;
+/// A page is not cut shorter than this for its tiles' sake, since the next would have most of the
+/// same. They come in several answers instead.
+const LEAST_TILED_PAGE_BYTES: u64 = 1 << 20;
+/// A piece that covers this many segments retires them in bulk.
+const BULK_SEGMENTS: usize = 256;
+/// Beyond this many, the records of zeroed runs are merged in pairs.
+const MAX_ZEROED_RUNS: usize = 4096;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VersionedMap {
+    pub live: LiveMap,
+    pub retired: Retired,
+    /// Zeros have no segment, so when they were written is kept here. May claim too much.
+    zeroed: RangeMap<u64, Version>,
+    /// The last version that retired a segment. From it on, `live` alone has the answer.
+    pub(super) last_death: Version,
+    /// The memory of the series that `live` names. One that several arrays share counts for one of them.
+    series_bytes: u64,
+    changes: ChangeLog,
+    /// Present only while its array is being updated.
+    #[serde(skip)]
+    pub(super) notes: Option<Box<Notes>>,
+}
+
+impl VersionedMap {
+    pub fn new(grid: Grid) -> Self {
+        Self { live: LiveMap::new(grid), ..Self::default() }
+    }
+
+    /// The memory of the newest version, and of the older ones that the horizon has yet to pass.
+    pub fn unparked_memory_bytes(&self) -> u64 {
+        let entries = (self.live.entries() + self.retired.recent_entries()) as u64;
+        entries * ENTRY_BYTES + self.series_bytes
+    }
+
+    /// Once all its entries have been moved to another map, gives up what it is still charged for their
+    /// series. That is those that were never out of both maps at once.
+    pub fn shed_charges(&mut self) -> u64 {
+        let is_empty = self.live.entries() == 0 && !self.retired.has_bulks();
+        if is_empty { std::mem::take(&mut self.series_bytes) } else { 0 }
+    }
+
+    pub fn take_over_charges(&mut self, series_bytes: u64) {
+        self.series_bytes += series_bytes;
+    }
+
+    /// The memory of the record of where holes were written.
+    pub fn holes_memory_bytes(&self) -> u64 {
+        self.zeroed.len() as u64 * HOLE_BYTES
+    }
+
+    /// Takes from the budget what it would cost to [put](Self::put) these pieces.
+    pub fn charge_for(&self, pieces: &[Piece], in_place: bool, budget: &StepBudget) -> Result<()> {
+        budget.spend(pieces.len() as u64 * PIECE_STEPS)?;
+        for piece in pieces.iter().filter(|_| in_place) {
+            let replaced = self.count_within(&piece.bytes, budget);
+            budget.spend(replaced.min(BULK_SEGMENTS) as u64 * RETIRE_STEPS)?;
+        }
+        Ok(())
+    }
+
+    /// Likewise for [`Self::remap`], which may put a piece for each segment that it finds.
+    pub fn charge_for_remap(&self, pieces: &[Piece], budget: &StepBudget) -> Result<()> {
+        pieces.iter().try_for_each(|piece| {
+            let replaced = self.count_within(&piece.bytes, budget) as u64;
+            budget.spend(PIECE_STEPS + replaced * (PIECE_STEPS + RETIRE_STEPS))
+        })
+    }
+
+    fn count_within(&self, bytes: &Range<u64>, budget: &StepBudget) -> usize {
+        self.live.within(bytes.clone()).take_while(|_| budget.try_spend(1)).count()
+    }
+
+    /// See [`Retired::collect`].
+    pub fn collect(
+        &mut self,
+        horizon: Version,
+        pins: &BTreeSet<Version>,
+        series: &mut SeriesTable,
+        budget: &StepBudget,
+    ) {
+        let grid = self.live.grid();
+        let no_longer_live = self.retired.collect(horizon, pins, grid, series, budget);
+        self.series_bytes = self.series_bytes.saturating_sub(no_longer_live);
+    }
+
+    /// Retires everything, at no cost for now.
+    pub fn clear(&mut self, version: Version) {
+        let entries = self.live.entries();
+        self.retired.insert_in_bulk(self.live.take_all(), entries, version);
+        (self.zeroed, self.last_death) = (RangeMap::new(), version);
+        self.changes.forget(version);
+    }
+
+    /// Maps a piece whose bytes a program wrote at `written`. It must not overlap another piece of
+    /// the same version, and its series must exist. Tiles under it must have been [unmapped](Self::unmap).
+    pub fn put(&mut self, edit: &mut Edit, piece: &Piece, written: Version) {
+        self.note_changed(edit.version, &piece.bytes);
+        self.note_put(self.live.grid().tile_of_run(piece), written, edit.version);
+        self.retire_runs(edit, &piece.bytes);
+        match piece.source {
+            Source::Hole => self.note_zeroed(piece.bytes.clone(), edit.version),
+            Source::Series { id, offset } => {
+                let (start, len, born) = (piece.bytes.start, length(&piece.bytes), edit.version);
+                let segment = Segment { start, series: id, offset, len, born, written };
+                self.series_bytes += edit.refer(&segment.reference(), &piece.bytes);
+                self.live.insert(segment);
+            }
+        }
+    }
+
+    /// Unmaps the segments in `bytes`, in bulk if they are many. Tiles stay.
+    fn retire_runs(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
+        let found = self.live.within(bytes.clone()).take(BULK_SEGMENTS + 1).count();
+        if found == 0 {
+            return;
+        } else if found > BULK_SEGMENTS {
+            let segments = self.live.cut_in_bulk(bytes);
+            let entries = segments.len();
+            self.retired.insert_in_bulk((segments, Default::default()), entries, edit.version);
+            self.last_death = edit.version;
+        }
+        self.retire(edit, bytes);
+    }
+
+    /// Unmaps the segments in `bytes`, one at a time. Tiles stay.
+    pub fn retire(&mut self, edit: &mut Edit, bytes: &Range<u64>) {
+        for segment in self.live.cut(bytes) {
+            self.note_retired(edit.retire(segment.series, segment.len), edit.version);
+            self.retired.insert(segment, edit, self.live.grid());
+        }
+    }
+
+    /// [`Self::put`], for a tile of more than one run, or for a mosaic after its shape. All under it
+    /// must have been unmapped.
+    pub fn put_tile(
+        &mut self,
+        edit: &mut Edit,
+        (tile, mosaic): (&Tile, Option<Arc<Mosaic>>),
+        written: Version,
+    ) {
+        self.note_changed(edit.version, &tile.span);
+        // A mosaic's shape has no source of its own, but it is no hole.
+        let of_mosaic = mosaic.as_ref().map(|it| Source::Series { id: it.series[0], offset: 0 });
+        let source = of_mosaic.unwrap_or(tile.source);
+        self.note_put(Tile::of_shape(tile.shape(), source), written, edit.version);
+        if source == Source::Hole {
+            self.notes().overstated.add_holes(edit.version);
+            return self.note_zeroed(tile.span.clone(), edit.version);
+        }
+        let grid = self.live.grid();
+        let segment = TileSegment::new(grid, tile.clone(), edit.version, written).with(mosaic);
+        segment.visit_references(grid, |it, span| self.series_bytes += edit.refer(it, span));
+        self.live.insert_tile(segment);
+    }
+
+    /// Maps a write in place, or one that is appended at `base`. Its `mosaics` are those for `target`.
+    pub fn put_write(
+        &mut self,
+        edit: &mut Edit,
+        (write, base): (&ArrayWrite, u64),
+        (mosaics, target): (&Mosaics, ArrayId),
+    ) {
+        for Piece { bytes, source } in Piece::joined(write.pieces.clone()) {
+            let piece = Piece { bytes: base + bytes.start..base + bytes.end, source };
+            self.put(edit, &piece, edit.version);
+        }
+        for tile in &write.tiles {
+            let mosaic = mosaics.get(&(target, tile.span.start)).cloned();
+            self.put_tile(edit, (tile, mosaic), edit.version);
+        }
+    }
+
+    /// Retires all that lies in `cutter`, while the budget lasts. Says whether it is done.
+    pub fn unmap(&mut self, edit: &mut Edit, cutter: &Tile, budget: &StepBudget) -> bool {
+        let (taken, is_done) = self.live.cut_tile(cutter, budget);
+        taken.into_iter().for_each(|segment| self.retire_tile(edit, segment));
+        if let Some(run) = self.live.grid().as_run(cutter).filter(|_| is_done) {
+            let _ = self.charge_for(std::slice::from_ref(&run), true, budget);
+            self.retire_runs(edit, &run.bytes);
+        }
+        is_done
+    }
+
+    /// Retires any one tile, and returns it.
+    pub fn pop_tile(&mut self, edit: &mut Edit, budget: &StepBudget) -> Option<TileSegment> {
+        let segment = self.live.pop_tile(budget)?;
+        self.retire_tile(edit, segment.clone());
+        Some(segment)
+    }
+
+    fn retire_tile(&mut self, edit: &mut Edit, segment: TileSegment) {
+        let mut uncharged = 0;
+        segment.visit_references(self.live.grid(), |it, _| {
+            uncharged += edit.retire(it.series, it.len);
+        });
+        self.note_retired(uncharged, edit.version);
+        self.retired.insert_tile(segment, edit, self.live.grid());
+    }
+
+    fn notes(&mut self) -> &mut Notes {
+        self.notes.get_or_insert_default()
+    }
+
+    /// Bytes that were `written` before this `version` are only being moved.
+    fn note_put(&mut self, tile: Tile, written: Version, version: Version) {
+        let notes = self.notes();
+        if written == version {
+            notes.writes.push((version, tile));
+        } else if tile.source == Source::Hole {
+            notes.overstated.add_holes(version);
+            notes.emptied = notes.emptied.max(Some(written));
+        }
+    }
+
+    /// Notes that bytes whose writes had these first and last versions become one entry, and gives its version.
+    fn note_merged(&mut self, written: Range<Version>) -> Version {
+        self.notes().overstated.add_merged(written.clone());
+        written.end
+    }
+
+    fn note_changed(&mut self, version: Version, bytes: &Range<u64>) {
+        self.changes.note(version, bytes, self.live.entries());
+    }
+
+    /// Notes that what readers see may have changed anywhere.
+    pub fn note_all_changed(&mut self, version: Version) {
+        self.changes.forget(version);
+    }
+
+    /// See [`ChangeLog::since`]. A map of one page is as quickly sent again.
+    pub fn changed_since(&self, version: Version, most: usize) -> Option<Vec<Range<u64>>> {
+        (self.live.entries() > PAGE_PIECES).then(|| self.changes.since(version, most))?
+    }
+
+    fn note_retired(&mut self, uncharged_bytes: u64, version: Version) {
+        self.series_bytes = self.series_bytes.saturating_sub(uncharged_bytes);
+        self.last_death = version;
+    }
+
+    /// Moves a tile, if all of it is mapped as it was at `read_at`.
+    pub fn remap_tile(&mut self, edit: &mut Edit, tile: &Tile, read_at: Version) {
+        let (grid, budget) = (self.live.grid(), StepBudget::unlimited());
+        let under = self.live.tiles_under(tile, &budget);
+        let old = under.iter().filter(|(whole, _)| whole.born <= read_at);
+        let written = old.clone().map(|(whole, _)| whole.writes()).reduce(spanning);
+        if old.map(|(_, part)| grid.len(part)).sum::<u64>() == grid.len(tile) {
+            let written = self.note_merged(written.unwrap_or_default());
+            self.unmap(edit, tile, &budget);
+            self.put_tile(edit, (tile, None), written);
+        }
+    }
+
+    /// The first and last write of a run that has tiles in it, if it is all mapped as it was at `read_at`.
+    fn written_if_unchanged(&self, bytes: &Range<u64>, read_at: Version) -> Option<Range<Version>> {
+        let tiles = self.live.tiles_within(bytes, &StepBudget::unlimited());
+        tiles.first()?;
+        let tiles =
+            tiles.iter().map(|(it, part)| (it.born, it.writes(), self.live.grid().len(part)));
+        let runs = self.live.within(bytes.clone());
+        let runs = runs.map(|it| (it.born, it.written..it.written, it.len));
+        let old = tiles.chain(runs).filter(|&(born, ..)| born <= read_at).map(|it| (it.1, it.2));
+        let (written, len) = old.reduce(|all, it| (spanning(all.0, it.0), all.1 + it.1))?;
+        (len == length(bytes)).then_some(written)
+    }
+
+    /// Moves the bytes of `piece` that are mapped as they were at `read_at`. Tiles
+    /// are moved only if nothing at all has changed.
+    pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) {
+        if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
+            self.unmap(edit, &self.live.grid().tile_of_run(piece), &StepBudget::unlimited());
+            let written = self.note_merged(written);
+            self.put(edit, piece, written);
+            self.live.compacted(piece.bytes.start);
+            return;
+        }
+        let mut runs: Vec<(Range<u64>, Range<Version>)> = Vec::new();
+        for segment in self.live.within(piece.bytes.clone()) {
+            match runs.last_mut() {
+                _ if segment.born > read_at => {}
+                Some((run, written)) if run.end == segment.start => {
+                    run.end = segment.bytes().end;
+                    *written = spanning(written.clone(), segment.written..segment.written);
+                }
+                _ => runs.push((segment.bytes(), segment.written..segment.written)),
+            }
+        }
+        for (run, written) in runs {
+            let written = self.note_merged(written);
+            piece.clip(&run).into_iter().for_each(|part| self.put(edit, &part, written));
+        }
+        self.live.compacted(piece.bytes.start);
+    }
+
+    /// The bytes from `start` on have been cut off. If rows come there again, they are unwritten.
+    pub fn forget_zeroed(&mut self, start: u64) {
+        if start < u64::MAX {
+            self.zeroed.remove(start..u64::MAX);
+        }
+    }
+
+    /// Makes the holes in `bytes` count as written at `version`.
+    pub fn note_holes_written(&mut self, bytes: Range<u64>, version: Version) {
+        self.note_changed(version, &bytes);
+        if !bytes.is_empty() {
+            let all = Piece { bytes: bytes.clone(), source: Source::Hole };
+            self.note_put(self.live.grid().tile_of_run(&all), version, version);
+        }
+        self.note_zeroed(bytes, version);
+    }
+
+    fn note_zeroed(&mut self, bytes: Range<u64>, version: Version) {
+        self.zeroed.insert(bytes, version);
+        if self.zeroed.len() > MAX_ZEROED_RUNS {
+            self.notes().overstated.add_holes(version);
+            let runs: Vec<_> = std::mem::take(&mut self.zeroed).into_iter().collect();
+            for pair in runs.chunks(2) {
+                let ((first, one), (last, other)) = (&pair[0], &pair[pair.len() - 1]);
+                self.zeroed.insert(first.start..last.end, *one.max(other));
+            }
+        }
+    }
+
+    /// The tiles that start at `from` or later, and that a kept version may have within `bytes`. If
+    /// they are too many, it moves the end of `bytes` down, or says from where to go on.
+    pub fn tiles(
+        &self,
+        version: Version,
+        bytes: &mut Range<u64>,
+        from: u64,
+    ) -> (Vec<Tile>, Option<u64>) {
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let (mut found, mut next) = (Vec::new(), u64::MAX);
+        for tiles in retired.into_iter().flatten().chain([self.live.tiles()]) {
+            for class in tiles::near(tiles, bytes, from) {
+                for (looked_at, it) in class.enumerate() {
+                    let span = &it.tile.span;
+                    if looked_at >= PAGE_TILES && span.start >= from {
+                        next = next.min(span.start + 1);
+                    }
+                    let last_start = it.mosaic.as_ref().map_or(span.start, |it| it.last_start);
+                    if span.start >= next {
+                        break;
+                    } else if it.is_seen_by(version) && span.end > bytes.start && last_start >= from
+                    {
+                        found.extend(it.members().map(|it| it.tile).filter(
+                            |Tile { span, .. }| {
+                                (from..next.min(bytes.end)).contains(&span.start)
+                                    && span.end > bytes.start
+                            },
+                        ));
+                    }
+                    if found.len() > 2 * PAGE_TILES {
+                        keep_first_tiles(&mut found, &mut next);
+                    }
+                }
+            }
+        }
+        keep_first_tiles(&mut found, &mut next);
+        if next >= bytes.start.saturating_add(LEAST_TILED_PAGE_BYTES) {
+            bytes.end = bytes.end.min(next);
+        }
+        let found = found.into_iter().take_while(|tile| tile.span.start < next);
+        (found.collect(), Some(next).filter(|&next| next < bytes.end))
+    }
+
+    /// Every tile that a kept version may have within `bytes`. Ends early if the budget runs out.
+    pub fn all_tiles<'a>(
+        &'a self,
+        version: Version,
+        bytes: Range<u64>,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = Tile> {
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let all = retired.into_iter().flatten().chain([self.live.tiles()]);
+        let near = all.flat_map(move |tiles| tiles::near(tiles, &bytes, 0).flatten());
+        near.take_while(|it| budget.try_spend(4 * it.count() as u64))
+            .filter(move |it| it.is_seen_by(version))
+            .flat_map(|it| it.members().map(|it| it.tile))
+    }
+
+    /// Whether a page of `bytes` would look through more than so many tiles.
+    pub fn has_more_tiles(&self, version: Version, bytes: &Range<u64>, most: usize) -> bool {
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let all = retired.into_iter().flatten().chain([self.live.tiles()]);
+        let (mut near, mut count) = (all.flat_map(|it| tiles::near(it, bytes, 0).flatten()), 0);
+        near.any(|it| {
+            count += it.count();
+            count > most
+        })
+    }
+
+    /// The parts of a version's tiles that `cutter` has too. Too few if the budget runs out.
+    pub fn tiles_under(&self, version: Version, cutter: &Tile, budget: &StepBudget) -> Vec<Tile> {
+        self.tiles_meeting(version, cutter, budget).into_iter().map(|(_, part)| part).collect()
+    }
+
+    /// Likewise, each after its whole tile.
+    pub fn tiles_meeting(
+        &self,
+        version: Version,
+        cutter: &Tile,
+        budget: &StepBudget,
+    ) -> Vec<(Tile, Tile)> {
+        let (grid, span) = (self.live.grid(), &cutter.span);
+        let bounds = grid.bounds(cutter);
+        let retired = (version < self.last_death).then(|| self.retired.tiles(version));
+        let retired =
+            retired.into_iter().flatten().flat_map(|it| tiles::near(it, span, 0).flatten());
+        let retired = (retired.take_while(|_| budget.try_spend(4)))
+            .filter(|it| grid.may_meet(it.tile.corners(), &bounds) && budget.try_spend(TILE_STEPS))
+            .filter_map(|it| Some((it, grid.restrict(&it.tile, &bounds, span)?)));
+        let all = self.live.tiles_under(cutter, budget).into_iter().chain(retired);
+        let seen = all.filter(|(it, _)| it.is_seen_by(version));
+        // To pass a member is far cheaper than to give it.
+        let seen = seen.take_while(|(it, _)| budget.try_spend(it.steps_to_open() / 8));
+        let members = seen.flat_map(|(it, part)| it.members_in(grid, part));
+        let members = members.take_while(|_| budget.try_spend(8));
+        members.map(|(Member { tile, .. }, part)| (tile, part)).collect()
+    }
+
+    /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer
+    /// reaches, and its pieces, without the tiles. Neighbours are joined, so later splits do not show.
+    pub fn page(&self, version: Version, mut bytes: Range<u64>) -> (Range<u64>, Vec<Piece>) {
+        let mut found: Vec<_> = self.live.within(bytes.clone()).take(PAGE_PIECES + 1).collect();
+        if let Some(beyond) = found.get(PAGE_PIECES) {
+            bytes.end = beyond.start;
+        }
+        found.retain(|segment| segment.born <= version);
+        if version < self.last_death {
+            self.retired.find(version, &mut bytes, PAGE_PIECES, &mut found);
+            found.sort_unstable_by_key(|segment| segment.start);
+            if let Some(beyond) = found.get(PAGE_PIECES) {
+                bytes.end = bytes.end.min(beyond.start);
+            }
+        }
+        let pieces = found.iter().filter_map(|segment| segment.piece().clip(&bytes)).collect();
+        (bytes, Piece::joined(pieces))
+    }
+
+    /// Every piece of `bytes` at a version that is kept. Ends early if the budget runs out.
+    pub fn pieces(
+        &self,
+        version: Version,
+        mut bytes: Range<u64>,
+        budget: &StepBudget,
+    ) -> impl Iterator<Item = Piece> {
+        let pages = std::iter::from_fn(move || {
+            (!bytes.is_empty() && !budget.is_spent()).then(|| {
+                let (covers, pieces) = self.page(version, bytes.clone());
+                let was_full = covers.end < bytes.end;
+                budget.try_spend(8 * if was_full { PAGE_PIECES } else { pieces.len() + 1 } as u64);
+                bytes.start = covers.end;
+                pieces
+            })
+        });
+        pages.flatten()
+    }
+}
+
+fn spanning(one: Range<Version>, other: Range<Version>) -> Range<Version> {
+    one.start.min(other.start)..one.end.max(other.end)
+}
+
+/// Sorts tiles, and keeps as many as a page takes. Moves `next` down to the first that is left out.
+fn keep_first_tiles(found: &mut Vec<Tile>, next: &mut u64) {
+    found.sort_unstable_by_key(|tile| tile.span.start);
+    *next = found.get(PAGE_TILES).map_or(*next, |beyond| beyond.span.start.min(*next));
+    found.truncate(PAGE_TILES);
+}

@@ -1,0 +1,202 @@
+//! Many tiles as one entry of a map.
+//!
+//! The tiles of a job's ranks lie side by side, so together they have the shape of one tile. A *mosaic*
+//! is the table of its *members*. The map finds, cuts and retires the entry by its shape alone, and
+//! looks into the table only for where bytes lie. Readers are given the members, and never see a mosaic.
+//!
+//! Each column of the table is kept as differences, with repeats counted. So a regular lattice whose
+//! bytes follow each other in a series takes a few dozen bytes, however many members it has.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::proto::{ArrayId, Grid, SeriesId, Source, Tile, Version, codec};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::footprint::entries_of_table;
+use crate::directory::index::spans::length;
+use crate::directory::series::Reference;
+
+/// A look into a mosaic decodes all of it.
+pub(crate) const MAX_MEMBERS: usize = 512;
+
+/// The columns after the five of a tile's [shape](Tile::shape).
+const SERIES: usize = 5;
+const OFFSET: usize = 6;
+const WRITTEN: usize = 7;
+type Row = [u64; 8];
+
+/// Those of a record, by the array that each is for and where its shape starts.
+pub(crate) type Mosaics = BTreeMap<(ArrayId, u64), Arc<Mosaic>>;
+
+/// One tile of a mosaic. It may be a single run, and is no hole.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Member {
+    pub tile: Tile,
+    /// When a program wrote it, unless that is as for the whole entry.
+    pub written: Option<Version>,
+}
+
+/// Its members are disjoint, and have exactly the bytes of its entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Mosaic {
+    pub count: usize,
+    /// Where the last of them starts in the array.
+    pub last_start: u64,
+    pub series: Box<[SeriesId]>,
+    columns: Box<[u8]>,
+    /// The offsets of its bytes, if they are all of a stretch of one series.
+    pub stretch: Option<Range<u64>>,
+}
+
+impl Mosaic {
+    pub fn new(grid: &Grid, members: &[Member]) -> Self {
+        let (table, all) =
+            (Self::table_of(members), members.iter().map(|it| Reference::tile(grid, &it.tile)));
+        let mut all = all.map(|it| Some(it.offsets).filter(|offsets| length(offsets) == it.len));
+        let first = all.next().flatten().filter(|_| table.series.len() == 1);
+        let extend = |last: Range<u64>, next: Option<Range<u64>>| {
+            next.filter(|next| next.start == last.end).map(|next| last.start..next.end)
+        };
+        Self { stretch: first.and_then(|first| all.try_fold(first, extend)), ..table }
+    }
+
+    fn table_of(members: &[Member]) -> Self {
+        // Each series has its number, and the offset of the last member in it.
+        let (mut series, mut seen) = (Vec::new(), BTreeMap::new());
+        let row = |Member { tile, written }: &Member| {
+            let Source::Series { id, offset } = tile.source else {
+                unreachable!("holes are never joined")
+            };
+            let (number, last) = seen.entry(id).or_insert_with(|| {
+                series.push(id);
+                (series.len() as u64 - 1, 0)
+            });
+            let ([a, b, c, d, e], last) = (tile.shape(), std::mem::replace(last, offset));
+            [a, b, c, d, e, *number, offset.wrapping_sub(last), written.map_or(0, |it| it.0)]
+        };
+        let columns = encode(&Vec::from_iter(members.iter().map(row)));
+        let last_start = members.iter().map(|it| it.tile.span.start).max().unwrap_or(0);
+        Self { count: members.len(), last_start, series: series.into(), columns, stretch: None }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = Member> {
+        let mut offsets = vec![0u64; self.series.len()];
+        decode(&self.columns, self.count).into_iter().map(move |row| {
+            let ([a, b, c, d, e, ..], number) = (row, row[SERIES] as usize);
+            offsets[number] = offsets[number].wrapping_add(row[OFFSET]);
+            let source = Source::Series { id: self.series[number], offset: offsets[number] };
+            let written = Some(Version(row[WRITTEN])).filter(|it| it.0 > 0);
+            Member { tile: Tile::of_shape([a, b, c, d, e], source), written }
+        })
+    }
+
+    /// The members that share a byte with `tile`, each with the part that it shares.
+    pub fn meeting(&self, grid: &Grid, tile: &Tile) -> impl Iterator<Item = (Member, Tile)> {
+        let (bounds, span) = (grid.tight_bounds(tile), tile.span.clone());
+        let corners = grid.corners(&bounds);
+        self.members().filter_map(move |member| {
+            let part = part_within(grid, &member.tile, (&bounds, corners), &span)?;
+            Some((member, part))
+        })
+    }
+
+    /// The same members, all written when their entry is.
+    pub fn written_anew(self: Arc<Self>) -> Arc<Self> {
+        if self.members().all(|it| it.written.is_none()) {
+            return self;
+        }
+        let members = Vec::from_iter(self.members().map(|it| Member { written: None, ..it }));
+        Self { stretch: self.stretch.clone(), ..Self::table_of(&members) }.into()
+    }
+
+    /// Its memory, in entries of a map.
+    pub fn entries(&self) -> usize {
+        entries_of_table(self.columns.len() + size_of_val(&*self.series))
+    }
+}
+
+/// [`Grid::restrict`], but quick for a tile that lies wholly inside or outside, as most do.
+fn part_within(
+    grid: &Grid,
+    tile: &Tile,
+    (bounds, [first, last]): (&[Range<u64>], [u64; 2]),
+    span: &Range<u64>,
+) -> Option<Tile> {
+    let own @ [own_first, own_last] = tile.corners();
+    if own_last < first || last < own_first || !grid.may_meet(own, bounds) {
+        return None;
+    }
+    let has = |corner| grid.may_meet([corner; 2], bounds);
+    let is_inside = span.start <= tile.span.start && tile.span.end <= span.end;
+    if is_inside && has(own_first) && has(own_last) {
+        return Some(tile.clone());
+    }
+    grid.restrict(tile, bounds, span)
+}
+
+/// Each difference is doubled. If it repeats, it is made odd, and followed by its count.
+fn encode(rows: &[Row]) -> Box<[u8]> {
+    let mut numbers = Vec::<i128>::new();
+    for column in 0..=WRITTEN {
+        let values = [0].into_iter().chain(rows.iter().map(|row| row[column]));
+        let steps = values.tuple_windows().map(|(last, next)| next.wrapping_sub(last) as i64);
+        for (count, step) in steps.dedup_with_count() {
+            numbers.push(2 * i128::from(step) + i128::from(count > 1));
+            numbers.extend((count > 1).then_some(count as i128));
+        }
+    }
+    codec::encode(&numbers)[..].into()
+}
+
+fn decode(columns: &[u8], count: usize) -> Vec<Row> {
+    let mut numbers = codec::decode::<Vec<i128>>(columns).expect("it was encoded").into_iter();
+    let mut next = || numbers.next().expect("it has every row");
+    let mut rows = vec![Row::default(); count];
+    for column in 0..=WRITTEN {
+        let (mut value, mut done) = (0u64, 0);
+        while done < count {
+            let number = next();
+            let repeats = if number & 1 == 1 { next() as usize } else { 1 };
+            for row in &mut rows[done..done + repeats] {
+                value = value.wrapping_add((number >> 1) as u64);
+                row[column] = value;
+            }
+            done += repeats;
+        }
+    }
+    rows
+}
+
+/// Some items of a list that follow each other, and the one tile that has just their bytes.
+pub(crate) struct Adjoining {
+    pub places: Range<usize>,
+    pub shape: Tile,
+    members: usize,
+}
+
+/// Divides a list of tiles, each with how many members it has, into stretches that could be mosaics.
+/// In the order of their starts, a row of tiles becomes a strip, and strips of one width a block.
+/// `may_join` is asked about each longer stretch.
+pub(crate) fn adjoining<'a>(
+    grid: &Grid,
+    tiles: impl Iterator<Item = (&'a Tile, usize)>,
+    mut may_join: impl FnMut(Range<usize>) -> bool,
+) -> Vec<Adjoining> {
+    let mut all = Vec::<Adjoining>::new();
+    for (place, (tile, members)) in tiles.enumerate() {
+        let mut next = Adjoining { places: place..place + 1, shape: tile.clone(), members };
+        while let Some(last) = all.last().filter(|it| it.members + next.members <= MAX_MEMBERS)
+            && let Some(shape) = grid.union(&last.shape, &next.shape)
+            && may_join(last.places.start..place + 1)
+        {
+            let (places, members) = (last.places.start..place + 1, last.members + next.members);
+            next = Adjoining { places, shape, members };
+            all.pop();
+        }
+        all.push(next);
+    }
+    all
+}

@@ -1,0 +1,46 @@
+//! Named snapshots, and who is an operator. The names of arrays and groups are in [`crate::directory::tree`].
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use crate::proto::{ArrayId, TxnId};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::arrays::SavedRecord;
+use crate::directory::snapshot::Snapshot;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Catalog {
+    /// A checkpoint shares them.
+    pub snapshots: BTreeMap<String, Arc<Snapshot>>,
+    /// The one that [`Arrays::capture`](crate::directory::arrays::Arrays::capture) is for.
+    pub unfinished: Option<Unfinished>,
+    /// The large snapshots that wait for their turn. Each user has one place at most.
+    pub waiting: VecDeque<(u32, TxnId)>,
+    pub discarded: VecDeque<Discarded>,
+    /// What the snapshots add to the directory's footprint.
+    pub snapshot_bytes: u64,
+    /// The users who have created arrays, groups or snapshots as operators.
+    pub operators: BTreeSet<u32>,
+}
+
+/// A snapshot that nobody sees yet. What it lists so far is charged for, and keeps its version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Unfinished {
+    pub txn: TxnId,
+    pub snapshot: Snapshot,
+    /// The names of the arrays that have been purged from it.
+    pub purged: BTreeSet<String>,
+    /// Whether it has met arrays, and whether its user could read any.
+    pub has_met_arrays: bool,
+    pub has_met_readable: bool,
+}
+
+/// What is left of a snapshot that has been deleted or given up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Discarded {
+    pub snapshot: Snapshot,
+    /// These keep its version too.
+    pub unlisted: OrdMap<ArrayId, Arc<SavedRecord>>,
+}

@@ -1,0 +1,61 @@
+//! Deleting the stages of imports and other dataset writes whose process has died.
+//!
+//! A stage is a child of `.staging`. Its builder holds its lock, and locks die with their process. A
+//! builder whose stage is deleted before it has locked it makes it again.
+
+use crate::proto::{ArrayId, Version};
+
+use crate::directory::Directory;
+use crate::directory::tree::STAGING;
+
+/// An import of many files can be resumed, so its arrays are kept for a day after its last write.
+const RESUMABLE_PREFIX: &str = ".staging/import-";
+const RESUMABLE_S: u64 = 24 * 3600;
+/// The stage of a delayed write goes on with `ARRAY-VERSION-`. It can be published only if that array
+/// has not been overwritten since that version.
+const DELAYED_PREFIX: &str = ".staging/import-for-";
+/// One scan looks at about this many names, and each stage is judged by as many.
+const MAX_SCANNED: usize = 4096;
+
+impl Directory {
+    /// All of it goes at once, so its builder cannot publish a part of it.
+    pub(crate) fn delete_abandoned(&mut self, stage: ArrayId) {
+        let tree = &self.arrays.tree;
+        let is_being_published = || {
+            let mut arrays = self.batches.arrays_being_published();
+            arrays.any(|array| tree.stage_of(array) == Some(stage))
+        };
+        if tree.node(stage).is_some_and(|node| node.parent == Some(STAGING))
+            && self.is_abandoned(stage, &mut 0)
+            && !is_being_published()
+        {
+            self.remove(stage);
+        }
+    }
+
+    /// Adds the names that it looks at to `scanned`.
+    fn is_abandoned(&self, stage: ArrayId, scanned: &mut usize) -> bool {
+        *scanned += 1;
+        let is_old = |id| {
+            let modified_s = self.arrays.get(id).map_or(0, |it| it.modified_s);
+            self.arrays.unix_s.saturating_sub(modified_s) >= RESUMABLE_S
+        };
+        let mut contents =
+            self.arrays.tree.under(stage).take(MAX_SCANNED).inspect(|_| *scanned += 1);
+        let name = self.arrays.name(stage);
+        !self.arrays.get(stage).is_some_and(|record| self.is_locked_from(record, 0))
+            && (!name.starts_with(RESUMABLE_PREFIX)
+                || condition_in(&name).is_some_and(|(id, since)| self.is_overwritten(id, since))
+                || contents.all(|visit| is_old(visit.id)))
+    }
+
+    fn is_overwritten(&self, id: ArrayId, since: Version) -> bool {
+        !self.arrays.existing(id).is_ok_and(|array| array.last_overwrite <= since)
+    }
+}
+
+/// The array and the version in the name of a delayed write's stage.
+fn condition_in(name: &str) -> Option<(ArrayId, Version)> {
+    let mut numbers = name.strip_prefix(DELAYED_PREFIX)?.split('-').map(|it| it.parse().ok());
+    Some((ArrayId(numbers.next()??), Version(numbers.next()??)))
+}

@@ -1,0 +1,116 @@
+//! Which module makes each change to the catalog, and freeing what has been deleted.
+
+use crate::proto::directory::Rules;
+use crate::proto::{ArrayId, CatalogChange, Error, Result, TxnId, User};
+
+use crate::directory::Directory;
+use crate::directory::arrays::Metadata;
+use crate::directory::budget::{FREE_STEPS, StepBudget};
+use crate::directory::outcomes::Attempt;
+
+/// One log entry frees deleted arrays for about this long, besides those that it names.
+const FREEING_STEPS: u64 = 512 << 10;
+/// The leader has at most this many subtrees freed in one.
+const MAX_FREED_TOPS: usize = 2048;
+
+impl Directory {
+    pub(crate) fn change_catalog(
+        &mut self,
+        (txn, user): (TxnId, &User),
+        change: CatalogChange,
+        fresh_id: ArrayId,
+        budget: &StepBudget,
+    ) -> Result<Attempt> {
+        match change {
+            CatalogChange::Revise { revision, lengths } => {
+                return self.revise(user, &revision, &lengths, fresh_id, budget);
+            }
+            CatalogChange::Create { .. }
+            | CatalogChange::Delete { .. }
+            | CatalogChange::Rename { .. }
+            | CatalogChange::SetAttrs { .. }
+            | CatalogChange::SetAccess { .. } => {
+                return self.change_catalog((txn, user), change.spelled_out(), fresh_id, budget);
+            }
+            CatalogChange::Truncate { lengths } => self.truncate(user, &lengths, budget)?,
+            CatalogChange::Reflink { source, version, name, bytes } => {
+                self.reflink(user, (source, version), &name, &bytes, budget)?;
+            }
+            CatalogChange::CreateSnapshot { name, prefix } => {
+                return self.snapshot((txn, user), name, prefix, budget);
+            }
+            CatalogChange::DeleteSnapshot { name, unchanged_since } => {
+                self.delete_snapshot(user, &name, unchanged_since)?;
+            }
+            CatalogChange::Purge { name, unchanged_since } => {
+                self.purge(user, &name, unchanged_since)?;
+            }
+            CatalogChange::SetQuota { .. } if !user.operator => {
+                return Err(Error::PermissionDenied("only an operator may set a quota".into()));
+            }
+            CatalogChange::SetQuota { uid, bytes } => {
+                if self.follows(Rules::Format9) {
+                    self.arrays.doubts.check_quota(uid)?;
+                }
+                self.set_quota(uid, bytes);
+            }
+            CatalogChange::Settle { doubt, outcome } => {
+                self.settle_doubt(user, doubt, outcome, fresh_id)?
+            }
+        }
+        Ok(Attempt::Published(Vec::new()))
+    }
+
+    pub(crate) fn set_quota(&mut self, uid: u32, bytes: Option<u64>) {
+        let membership = &mut self.nodes.membership;
+        membership.quotas.remove(&uid);
+        membership.quotas.extend(bytes.map(|bytes| (uid, bytes)));
+        membership.changed = self.version;
+    }
+
+    /// Deletes an array or a whole group, with no checks. None of it may be being published.
+    pub(crate) fn remove(&mut self, id: ArrayId) {
+        self.arrays.tree.delete(id, self.version);
+        self.free_deleted([id]);
+    }
+
+    pub(crate) fn go_on_freeing(&mut self) {
+        self.free_deleted(Vec::from_iter(self.arrays.tree.deleted_tops().take(MAX_FREED_TOPS)));
+        self.free_discarded();
+    }
+
+    /// Frees deleted subtrees for a bounded time, and at least one node of each. The leader has the rest
+    /// freed later. Until then it only takes room: nothing can find or write it.
+    pub(crate) fn free_deleted(&mut self, tops: impl IntoIterator<Item = ArrayId>) {
+        let budget = StepBudget::of_steps(FREEING_STEPS);
+        for top in tops {
+            while let Some(id) = self.arrays.tree.next_to_free(top) {
+                let steps = FREE_STEPS + self.arrays.tree.steps_to_reach(id);
+                self.free(id);
+                if !budget.try_spend(steps) {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn free(&mut self, id: ArrayId) {
+        let (name, published_at) = (self.arrays.name(id), self.arrays.published_at(id));
+        let version = self.version;
+        if self.follows(Rules::Format9) {
+            self.note_successor(id, &name);
+        }
+        self.arrays.tree.free(id);
+        self.arrays.update(id, |array| {
+            array.map.clear(version);
+            array.overlay.clear(version);
+            array.close_epoch(version);
+            array.last_overwrite = version;
+            (array.spec.name, array.published_at) = (name, published_at);
+            // Its readers are not given that, and a snapshot has its own copy.
+            array.metadata = Metadata::default();
+        });
+        self.overdrawn.remove(&id);
+        self.locks.mark_stale(id);
+    }
+}

@@ -1,0 +1,118 @@
+//! The results of tasks: extents with other holders, and bytes in other series.
+
+use crate::proto::directory::Remap;
+use crate::proto::{Error, Extent, ExtentId, Incarnation, NodeId, Piece, Result, Series, TxnId};
+use itertools::Itertools;
+
+use crate::directory::Directory;
+use crate::directory::arrays::Edit;
+use crate::directory::budget::{StepBudget, steps_to_list};
+use crate::directory::commands::commit::check_disjoint;
+use crate::directory::outcomes::Attempt;
+use crate::directory::rules::verdicts::lists;
+use crate::directory::series::{check_shape, malformed};
+
+impl Directory {
+    /// Many nodes repair one series at once, so there is no version to compare. An extent is safe to
+    /// move if every shard that it keeps is still listed, and it ends up with no fewer spares.
+    pub(crate) fn relocate(
+        &mut self,
+        txn: TxnId,
+        extents: Vec<Extent>,
+        incarnations: &[(NodeId, Incarnation)],
+    ) -> Result<Attempt> {
+        let follows = |a: &Extent, b: &Extent| a.id < b.id && a.id.series() == b.id.series();
+        if !extents.is_sorted_by(follows) {
+            return Err(malformed("its extents are out of order"));
+        }
+        let mut moves = Vec::new();
+        for new in extents {
+            let Some((record, old)) = self.series.extent(new.id) else { continue };
+            if (new.len, new.compressed_len) != (old.len, old.compressed_len) {
+                return Err(malformed("it changes an extent's size"));
+            }
+            if new.shards().all(|(node, key)| key.placed_by == txn || lists(&old, node, key)) {
+                moves.push((record, old, new));
+            }
+        }
+        let Some(&(record, ..)) = moves.first() else {
+            return Err(Error::Refused("its extents have moved or gone since".into()));
+        };
+        let new: Vec<_> = moves.iter().map(|(.., new)| new.clone()).collect();
+        check_shape(&Series::of(&new))?;
+        let descriptor = |id: ExtentId| new.iter().find(|extent| extent.id == id).cloned();
+        if let Some(missing) = self.protection().find_missing(txn, descriptor) {
+            return Ok(missing);
+        }
+        let shards = || new.iter().flat_map(Extent::shards);
+        let placed = shards().filter(|(_, key)| key.placed_by == txn).map(|(node, _)| node);
+        let (mut stale, liveness) =
+            (self.protection().stale(placed, incarnations), self.series.liveness());
+        let wanted = liveness.wanted_spares(record.scratch);
+        let loses_spares = |(_, old, new): &(_, Extent, Extent)| {
+            liveness.spares_of(new) < liveness.spares_of(old).clamp(0, wanted)
+        };
+        if !stale.is_empty() || moves.iter().any(loses_spares) {
+            let kept = shards().filter(|(_, key)| key.placed_by != txn).map(|(node, _)| node);
+            stale.extend(kept.filter(|&node| !liveness.serves(node)).sorted().dedup());
+            return Ok(Attempt::Stale(stale));
+        }
+
+        let (mut dropped, mut changes) = (Vec::new(), Vec::new());
+        for (_, old, new) in moves {
+            dropped.extend(old.shards().filter(|&(node, key)| !lists(&new, node, key)));
+            changes.push(new);
+        }
+        self.series.set_holders(changes, Some(self.version));
+        dropped.into_iter().for_each(|(node, key)| self.series.free_shard(node, key));
+        Ok(Attempt::Published(Vec::new()))
+    }
+
+    pub(crate) fn remap(&mut self, remap: Remap, budget: &StepBudget) -> Result<Attempt> {
+        let Remap { txn, array: id, read_at, pieces, tiles, series, incarnations } = remap;
+        budget.spend(steps_to_list(&series))?;
+        let array = self.arrays.existing(id).map_err(|gone| Error::Refused(gone.to_string()))?;
+        if array.target.is_some() {
+            return Err(malformed("it compacts a staging array"));
+        } else if array.is_being_published() {
+            return Ok(Attempt::Busy);
+        }
+        let read_at = array.last_shown_by(read_at);
+        let mut new = self.protection().check_new_series(&[txn], &series)?;
+        new.check_pieces(&pieces, array.spec.bytes(), array)?;
+        new.check_tiles(&tiles, array, budget)?;
+        array.map.charge_for_remap(&pieces, budget)?;
+        let grid = array.map.live.grid();
+        check_disjoint(grid, pieces.iter().map(|it| it.bytes.clone()), tiles.iter(), budget)?;
+        if read_at >= self.version {
+            return Err(malformed("it read a version that does not exist"));
+        }
+        if let Some(unprotected) =
+            self.protection().unprotected(&[txn], &series, &new, &incarnations)
+        {
+            return Ok(unprotected);
+        }
+        let pieces = Piece::joined(pieces);
+        if !self.shares().has_room_to_remap(array, &pieces, &series, tiles.len()) {
+            return Ok(Attempt::Crowded);
+        } else if array.map.live.tiles().len() > 0 {
+            let runs = pieces.iter().map(|piece| grid.tile_of_run(piece));
+            let cutters: Vec<_> = runs.chain(tiles.iter().cloned()).collect();
+            let Some(steps) = self.split_along_all(id, &cutters, true, budget)? else {
+                return Ok(Attempt::Crowded);
+            };
+            // It also looks at what it replaces, to see whether that has changed.
+            budget.spend(2 * steps)?;
+        }
+
+        let ids = self.list(series, &new);
+        let mut edit = Edit::new(id, self.version, &mut self.series);
+        self.arrays.update(id, |array| {
+            pieces.iter().for_each(|piece| array.map.remap(&mut edit, piece, read_at));
+            tiles.iter().for_each(|tile| array.map.remap_tile(&mut edit, tile, read_at));
+            array.open_epoch(edit.version);
+        });
+        ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
+        Ok(Attempt::Published(Vec::new()))
+    }
+}

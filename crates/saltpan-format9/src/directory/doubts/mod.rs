@@ -1,0 +1,9 @@
+//! Changes that are *in doubt* after a rebuild.
+//!
+//! The end of a survivor's log may have been committed and confirmed, or replaced and refused. Only
+//! the users know. So `replay` applies it, and notes what each transaction changed. Until `settling`
+//! keeps or undoes a change, the checks in `records` turn down every call that would show it or build on it.
+
+mod opening;
+pub(crate) mod records;
+mod settling;

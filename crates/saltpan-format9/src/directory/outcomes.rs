@@ -1,0 +1,241 @@
+//! What became of each transaction, kept as runs of each incarnation's sequence numbers.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use crate::proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId};
+use rangemap::RangeInclusiveSet;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+/// An outcome is remembered for at least this long, and at most twice as long.
+const REMEMBER_S: u64 = 48 * 3600;
+/// Repeats come within seconds, so full answers are kept only for each incarnation's latest decisions,
+const MAX_ANSWERS: usize = 2048;
+const ANSWERS_PER_CHUNK: usize = 32;
+const MAX_ANSWER_BYTES: usize = 256 << 10;
+/// and only this long after its end.
+const ANSWERS_AFTER_END_S: u64 = 600;
+const MAX_RECENT_BATCHES: usize = 4096;
+
+/// How an attempt to publish ended, short of a refusal.
+pub(crate) enum Attempt {
+    /// It happened. Holds the first row of each append.
+    Published(Vec<u64>),
+    /// Nothing changed, and it may be tried again with other holders.
+    Stale(Vec<NodeId>),
+    /// Nothing changed, and it may be tried again with these shards on other nodes.
+    Missing(Vec<(NodeId, ShardKey)>),
+    /// Nothing changed, and it may be tried again when the directory has shrunk.
+    Crowded,
+    /// Nothing changed, and a collection may yet remove the cause of this refusal.
+    AwaitsCollection(crate::proto::Error),
+    /// Nothing changed, and it may be tried again with a larger allowance.
+    OverBudget,
+    /// Nothing changed, and no allowance would be enough.
+    TooCostly,
+    /// It may be tried again when a batch has been published.
+    Busy,
+    /// It is a large snapshot, and may be tried again when those before it have been made.
+    Queued,
+    /// One of its records, or a part of its snapshot, is staged, and it is still undecided.
+    Staged,
+}
+
+/// Where a transaction stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TxnState {
+    Undecided,
+    Committed,
+    Refused,
+    /// Forgotten, given up or left in doubt by a rebuild, or of an incarnation that the directory has not seen.
+    Unknown,
+}
+
+/// The transactions of one incarnation, by sequence number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct OutcomeLog {
+    decided: RangeInclusiveSet<u64>,
+    /// The decided ones that did not commit. They lie scattered among the others, so this is the one
+    /// set that is trimmed, and its nodes bound how fast each user adds to it.
+    refused: RoaringTreemap,
+    /// See [`Outcomes::close`].
+    closed: RangeInclusiveSet<u64>,
+    forgotten: RangeInclusiveSet<u64>,
+    /// What had been decided by `marked_s`: the next to be forgotten.
+    marked: RangeInclusiveSet<u64>,
+    marked_s: u64,
+    ended_s: Option<u64>,
+    /// In chunks, which a frozen copy shares.
+    answers: VecDeque<Arc<Vec<Answered>>>,
+    answer_bytes: usize,
+}
+
+type Answered = (u64, Result<Committed>);
+
+/// What an answer takes besides its place in the queue.
+fn weight(answer: &Result<Committed>) -> usize {
+    match answer {
+        Ok(committed) => size_of_val(&*committed.appended_at),
+        Err(error) => error.to_string().len(),
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Outcomes {
+    logs: BTreeMap<(NodeId, Incarnation), OutcomeLog>,
+    /// The sum of all ticks. It runs no faster than real time.
+    clock_s: u64,
+    /// The batches that are undecided although their incarnation has ended.
+    outliving: BTreeSet<TxnId>,
+    #[serde(skip)]
+    pub batches: RecentBatches,
+}
+
+/// The answers of the latest batches. A batch always hears of its end from a repeat, and its node's
+/// other transactions may have pushed its answer out by then.
+#[derive(Clone, Debug, Default, Eq)]
+pub(crate) struct RecentBatches {
+    answers: VecDeque<(TxnId, Committed)>,
+    /// Of the places of their appends.
+    bytes: usize,
+}
+
+impl RecentBatches {
+    pub fn push(&mut self, txn: TxnId, answer: Committed) {
+        self.bytes += size_of_val(&*answer.appended_at);
+        self.answers.push_back((txn, answer));
+        if self.answers.len() > MAX_RECENT_BATCHES {
+            self.forget(0);
+        }
+        while self.bytes > MAX_ANSWER_BYTES
+            && let Some(oldest) = self.answers.iter().position(|it| !it.1.appended_at.is_empty())
+        {
+            self.forget(oldest);
+        }
+    }
+
+    fn forget(&mut self, at: usize) {
+        self.bytes -= self.answers.remove(at).map_or(0, |it| size_of_val(&*it.1.appended_at));
+    }
+
+    pub fn answer(&self, txn: TxnId) -> Option<Committed> {
+        self.answers.iter().rfind(|it| it.0 == txn).map(|it| it.1.clone())
+    }
+}
+
+/// They are not saved, and no change depends on them.
+impl PartialEq for RecentBatches {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Outcomes {
+    pub fn start_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
+        self.logs.insert(
+            (node, incarnation),
+            OutcomeLog { marked_s: self.clock_s, ..OutcomeLog::default() },
+        );
+    }
+
+    /// Refuses all of a node's undecided transactions but those that are `spared`.
+    pub fn end_incarnation(&mut self, node: NodeId, incarnation: Incarnation, spared: &[TxnId]) {
+        self.outliving.retain(|txn| txn.node != node);
+        self.outliving.extend(spared);
+        if let Some(log) = self.logs.get_mut(&(node, incarnation)) {
+            log.ended_s.get_or_insert(self.clock_s);
+        }
+    }
+
+    /// The batches that are undecided although their incarnation has ended.
+    pub fn outliving(&self) -> &BTreeSet<TxnId> {
+        &self.outliving
+    }
+
+    fn log(&self, txn: TxnId) -> Option<&OutcomeLog> {
+        self.logs.get(&(txn.node, txn.incarnation))
+    }
+
+    pub fn state(&self, txn: TxnId) -> TxnState {
+        match self.log(txn) {
+            None => TxnState::Unknown,
+            Some(log) if log.forgotten.contains(&txn.sequence) => TxnState::Unknown,
+            Some(log) if log.refused.contains(txn.sequence) => TxnState::Refused,
+            Some(log) if log.decided.contains(&txn.sequence) => TxnState::Committed,
+            Some(log) if log.ended_s.is_some() && !self.outliving.contains(&txn) => {
+                TxnState::Refused
+            }
+            Some(_) => TxnState::Undecided,
+        }
+    }
+
+    /// What a transaction was told when it was decided, if that was recent.
+    pub fn answer(&self, txn: TxnId) -> Option<Result<Committed>> {
+        let mut answers = self.log(txn)?.answers.iter().flat_map(|chunk| chunk.iter()).rev();
+        answers.find(|(sequence, _)| *sequence == txn.sequence).map(|(_, answer)| answer.clone())
+    }
+
+    /// Records the outcome of a transaction that is undecided.
+    pub fn decide(&mut self, txn: TxnId, answer: Result<Committed>) {
+        let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) else { return };
+        self.outliving.remove(&txn);
+        let run = txn.sequence..=txn.sequence;
+        log.decided.insert(run.clone());
+        if answer.is_ok() {
+            log.closed.insert(run);
+        } else {
+            log.refused.insert(txn.sequence);
+        }
+        log.answer_bytes += weight(&answer);
+        while (log.answers.len() > MAX_ANSWERS / ANSWERS_PER_CHUNK + 1
+            || log.answer_bytes > MAX_ANSWER_BYTES)
+            && let Some(oldest) = log.answers.pop_front()
+        {
+            log.answer_bytes -= oldest.iter().map(|(_, answer)| weight(answer)).sum::<usize>();
+        }
+        // A heavy answer ends its chunk, so that it takes few others with it when it goes.
+        let is_light = |(_, answer): &Answered| weight(answer) < MAX_ANSWER_BYTES / 256;
+        match log.answers.back_mut() {
+            Some(last) if last.len() < ANSWERS_PER_CHUNK && last.last().is_some_and(is_light) => {
+                Arc::make_mut(last).push((txn.sequence, answer));
+            }
+            _ => log.answers.push_back(vec![(txn.sequence, answer)].into()),
+        }
+    }
+
+    /// Notes that a decided transaction needs none of the shards that it did not publish.
+    pub fn close(&mut self, txn: TxnId) {
+        if let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) {
+            log.closed.insert(txn.sequence..=txn.sequence);
+        }
+    }
+
+    /// Takes one transaction back from [`Self::forget_uncertain`].
+    pub fn remember(&mut self, txn: TxnId) {
+        if let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) {
+            log.forgotten.remove(txn.sequence..=txn.sequence);
+        }
+    }
+
+    pub fn tick(&mut self, elapsed_s: u32) {
+        self.clock_s = self.clock_s.saturating_add(elapsed_s.into());
+        let now_s = self.clock_s;
+        self.logs.retain(|_, log| match log.ended_s {
+            Some(ended_s) => {
+                if now_s - ended_s > ANSWERS_AFTER_END_S {
+                    (log.answers, log.answer_bytes) = (VecDeque::new(), 0);
+                }
+                now_s - ended_s <= REMEMBER_S
+            }
+            None => {
+                if now_s - log.marked_s > REMEMBER_S {
+                    log.forgotten = std::mem::replace(&mut log.marked, log.decided.clone());
+                    log.forgotten.iter().for_each(|run| _ = log.refused.remove_range(run.clone()));
+                    log.marked_s = now_s;
+                }
+                true
+            }
+        });
+    }
+}

@@ -1,0 +1,275 @@
+//! Which bytes of an array cannot be read, because too many of their holders are away.
+
+use std::ops::Range;
+
+use crate::proto::directory::NodeState;
+use crate::proto::{
+    ArrayId, Error, Grid, NodeId, Piece, Reason, Result, Selection, Source, Tile, Version,
+};
+use itertools::{Either, Itertools};
+use rangemap::RangeSet;
+
+use crate::directory::arrays::{Arrays, MapAt, VersionedMap};
+use crate::directory::budget::{StepBudget, TILE_STEPS};
+use crate::directory::index::spans::{intersection, length};
+use crate::directory::nodes::Nodes;
+use crate::directory::series::SeriesTable;
+
+/// With more damaged series than this in a range's span, it may be quicker to start from the map.
+const MANY_DAMAGED: usize = 4096;
+
+/// Some runs that ascend, with those of some tiles among them. Ends early if the budget runs out.
+pub(crate) fn with_runs_of<'a>(
+    runs: impl Iterator<Item = Range<u64>>,
+    tiles: Vec<Tile>,
+    grid: &'a Grid,
+    budget: &'a StepBudget,
+) -> impl Iterator<Item = Range<u64>> {
+    let of_tiles = tiles.into_iter().map(|tile| grid.runs(&tile).map(|run| run.bytes));
+    let of_tiles = of_tiles.kmerge_by(|a, b| a.start < b.start).take_while(|_| budget.try_spend(8));
+    runs.merge_by(of_tiles, |a, b| a.start < b.start)
+}
+
+/// The part of a tile in the box around a range.
+fn near(grid: &Grid, tile: &Tile, selection: &Selection) -> Option<Tile> {
+    grid.restrict(tile, &grid.bounds_around(selection), &selection.span())
+}
+
+/// The first run of a range that lies in these runs, which ascend, and tiles.
+fn first_selected(
+    runs: impl Iterator<Item = Range<u64>>,
+    tiles: &[Tile],
+    grid: &Grid,
+    selection: &Selection,
+    budget: &StepBudget,
+) -> Option<Range<u64>> {
+    let tiles = tiles.iter().filter_map(|tile| near(grid, tile, selection)).collect();
+    let lost = with_runs_of(runs, tiles, grid, budget);
+    let mut selected = lost.map(|bytes| selection.packed_within(bytes));
+    let mut packed = selected.find(|packed| !packed.is_empty())?;
+    for next in selected {
+        if next.start != packed.end || selection.runs_of(packed.clone()).nth(1).is_some() {
+            break;
+        }
+        packed.end = next.end;
+    }
+    selection.runs_of(packed).next()
+}
+
+/// What the layers above it do not hide of a tile of one layer. Too little if the budget runs out.
+fn shown_of(map: &MapAt, layer: usize, tile: Tile, budget: &StepBudget) -> Vec<Tile> {
+    let (grid, mut above) = (map.array.0.map.live.grid(), Vec::new());
+    for ((_, upper), version) in map.layers().skip(layer + 1) {
+        above.extend(upper.tiles_under(version, &tile, budget));
+        above.extend(
+            upper.pieces(version, tile.span.clone(), budget).map(|it| grid.tile_of_run(&it)),
+        );
+    }
+    above.sort_unstable_by_key(|it| (it.corners(), it.span.start));
+    let (mut shown, mut left) = (Vec::new(), vec![(tile, Vec::from_iter(&above))]);
+    while let Some((tile, mut cutters)) = left.pop().filter(|_| !budget.is_spent()) {
+        if cutters.is_empty() {
+            shown.push(tile);
+            continue;
+        }
+        // Cutting in the middle leaves each part about half of the other cutters.
+        let middle = cutters.remove(cutters.len() / 2);
+        for part in grid.without(vec![tile], middle) {
+            let (bounds, span) = (grid.bounds(&part), part.span.clone());
+            let may_cut = |it: &&Tile| {
+                !intersection(&it.span, &span).is_empty() && grid.may_meet(it.corners(), &bounds)
+            };
+            budget.try_spend(TILE_STEPS + cutters.len() as u64);
+            left.push((part, cutters.iter().copied().filter(may_cut).collect()));
+        }
+    }
+    shown
+}
+
+/// How far a node's shards can be counted on.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Presence {
+    Gone,
+    /// It is joining, or a pool that is starting awaits it.
+    Expected,
+    Serving,
+}
+
+/// The parts of the directory that say which bytes can be read.
+#[derive(Clone, Copy)]
+pub(crate) struct Losses<'a> {
+    pub nodes: &'a Nodes,
+    pub arrays: &'a Arrays,
+    pub series: &'a SeriesTable,
+}
+
+impl<'a> Losses<'a> {
+    /// `RangeLost` names the first lost run, unless nodes that are joining may yet have them all. If the
+    /// budget runs out, `Ok` means nothing, and the range must be [checked in pages](Self::check_page).
+    pub fn check_readable(
+        self,
+        map: &MapAt,
+        selection: &Selection,
+        budget: &StepBudget,
+    ) -> Result<()> {
+        for (place, (layer, version)) in map.layers().enumerate() {
+            self.judge(map, place, selection, budget, |least| {
+                let reachable = move |node| self.presence(node) >= least;
+                match self.unreadable_in_box(layer, version, selection, reachable, budget) {
+                    Some((runs, tiles)) => (Either::Left(runs.into_iter()), tiles),
+                    None => {
+                        let (runs, tiles) =
+                            self.unreadable(layer, version, selection.span(), reachable, budget);
+                        (Either::Right(runs), tiles)
+                    }
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a selected byte shows of what `find` gives: the runs and tiles of one layer that the nodes
+    /// of at least some presence cannot supply.
+    fn judge<R: Iterator<Item = Range<u64>>>(
+        self,
+        map: &MapAt,
+        layer: usize,
+        selection: &Selection,
+        budget: &StepBudget,
+        find: impl Fn(Presence) -> (R, Vec<Tile>),
+    ) -> Result<()> {
+        let (array, grid) = (map.array.0, map.array.0.map.live.grid());
+        let mut upper = map.layers().skip(layer + 1);
+        let may_be_hidden = upper.any(|((_, it), _)| it.live.entries() + it.retired.entries() > 0);
+        let first_lost = |least| {
+            let (runs, tiles) = find(least);
+            if !may_be_hidden {
+                return first_selected(runs, &tiles, grid, selection, budget);
+            }
+            let run = |bytes| grid.tile_of_run(&Piece { bytes, source: Source::Hole });
+            let is_selected = |it: &Tile| !grid.selected(it, selection).is_empty();
+            let lost = runs.map(run).chain(tiles).take_while(|_| budget.try_spend(TILE_STEPS));
+            let lost = lost.filter_map(|it| near(grid, &it, selection)).filter(is_selected);
+            let shown = lost.flat_map(|it| shown_of(map, layer, it, budget)).filter(is_selected);
+            first_selected(std::iter::empty(), &Vec::from_iter(shown), grid, selection, budget)
+        };
+        if first_lost(Presence::Serving).is_none() {
+            return Ok(());
+        }
+        let name = self.arrays.name(array.id);
+        let is_starting = !self.nodes.membership.awaited.is_empty();
+        Err(match first_lost(Presence::Expected) {
+            Some(bytes) => Error::RangeLost { array: name, bytes },
+            None if budget.is_spent() => return Ok(()),
+            None if is_starting => Reason::Starting.error(format!(
+                "the pool is starting, and the nodes that hold part of array {name:?} are not back yet; see `saltpan status`"
+            )),
+            None => Error::Unavailable(format!(
+                "the nodes that hold part of array {name:?} are still joining; try again"
+            )),
+        })
+    }
+
+    fn presence(self, node: NodeId) -> Presence {
+        match self.nodes.state(node) {
+            Some(state) if state.serves() => Presence::Serving,
+            Some(NodeState::Joining) => Presence::Expected,
+            _ if self.nodes.membership.awaited.contains(&node) => Presence::Expected,
+            _ => Presence::Gone,
+        }
+    }
+
+    /// As [`Self::unreadable`], for a narrow range among very many losses: looks at what the map has in
+    /// the range's box. `None` if the losses are few, or that takes over a quarter of the budget.
+    fn unreadable_in_box(
+        self,
+        (array, map): (ArrayId, &VersionedMap),
+        version: Version,
+        selection: &Selection,
+        reachable: impl Fn(NodeId) -> bool,
+        budget: &StepBudget,
+    ) -> Option<(Vec<Range<u64>>, Vec<Tile>)> {
+        let damaged = self.series.health().unreadable.get(&array)?.visit(selection.span());
+        damaged.take_while(|_| budget.try_spend(1)).nth(MANY_DAMAGED)?;
+        let (grid, trial) = (map.live.grid(), StepBudget::of_steps(budget.left() / 4));
+        let all = grid.tile_of_run(&Piece { bytes: selection.span(), source: Source::Hole });
+        let around = grid.restrict(&all, &grid.bounds_around(selection), &all.span)?;
+        let tiles = map.tiles_under(version, &around, &trial);
+        let is_damaged = |id| self.series.health().damaged.contains(&id);
+        let tiles = tiles.iter().filter(|tile| tile.source.series().is_some_and(is_damaged));
+        let tiles = tiles.take_while(|_| trial.try_spend(TILE_STEPS));
+        let tiles = tiles.flat_map(|tile| self.unreadable_in_tile(grid, tile, &reachable));
+        let tiles = tiles.take_while(|_| trial.try_spend(8)).collect();
+        let pieces = map.pieces(version, selection.span(), &trial);
+        let runs = pieces.flat_map(|piece| self.unreadable_in(&piece, &reachable));
+        let runs = runs.take_while(|_| trial.try_spend(8)).collect();
+        (budget.try_spend(trial.used()) && !trial.is_spent()).then_some((runs, tiles))
+    }
+
+    /// The runs and the tiles within `bytes` that the `reachable` nodes cannot give. The runs ascend.
+    /// Every node that serves must be `reachable`. Looks only where a damaged series is used, and
+    /// finds too little if the budget runs out.
+    pub fn unreadable(
+        self,
+        (array, map): (ArrayId, &'a VersionedMap),
+        version: Version,
+        bytes: Range<u64>,
+        reachable: impl Fn(NodeId) -> bool + 'a,
+        budget: &'a StepBudget,
+    ) -> (impl Iterator<Item = Range<u64>> + 'a, Vec<Tile>) {
+        let index = self.series.health().unreadable.get(&array).into_iter();
+        let near = index.flat_map(|index| index.visit(bytes.clone()));
+        let near = near.take_while(|_| budget.try_spend(4)).flatten();
+        let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
+        let (grid, mut tiles) = (map.live.grid(), Vec::new());
+        for span in suspect.iter() {
+            for tile in map.all_tiles(version, span.clone(), budget) {
+                let is_damaged = |id| self.series.health().damaged.contains(&id);
+                if tile.source.series().is_some_and(is_damaged) && budget.try_spend(TILE_STEPS) {
+                    let tile = grid.clip(&tile, span);
+                    let lost =
+                        tile.iter().flat_map(|it| self.unreadable_in_tile(grid, it, &reachable));
+                    tiles.extend(lost.take_while(|_| budget.try_spend(8)));
+                }
+            }
+        }
+        let pieces = suspect.into_iter().flat_map(move |span| map.pieces(version, span, budget));
+        (pieces.flat_map(move |piece| self.unreadable_in(&piece, &reachable)), tiles)
+    }
+
+    /// The runs of one piece that the `reachable` nodes cannot give, as offsets in the array.
+    pub fn unreadable_in(
+        self,
+        piece: &Piece,
+        reachable: impl Fn(NodeId) -> bool,
+    ) -> Vec<Range<u64>> {
+        let lost = self.unreadable_from(piece.source, length(&piece.bytes), reachable);
+        lost.map(|lost| piece.bytes.start + lost.start..piece.bytes.start + lost.end).collect()
+    }
+
+    /// Likewise the parts of one tile.
+    fn unreadable_in_tile(
+        self,
+        grid: &Grid,
+        tile: &Tile,
+        reachable: impl Fn(NodeId) -> bool,
+    ) -> impl Iterator<Item = Tile> {
+        let lost = self.unreadable_from(tile.source, grid.source_len(tile), reachable);
+        lost.filter_map(|lost| grid.clip_in_source(tile, lost))
+    }
+
+    /// Which of the `len` bytes from `source` on cannot be read, counted from there.
+    pub fn unreadable_from(
+        self,
+        source: Source,
+        len: u64,
+        reachable: impl Fn(NodeId) -> bool,
+    ) -> std::vec::IntoIter<Range<u64>> {
+        let Source::Series { id, offset } = source else { return Default::default() };
+        let lost =
+            self.series.get(id).map(|it| it.series.unreadable(&(offset..offset + len), reachable));
+        let mut lost = lost.unwrap_or_default();
+        lost.iter_mut().for_each(|lost| *lost = lost.start - offset..lost.end - offset);
+        lost.into_iter()
+    }
+}

@@ -1,0 +1,641 @@
+//! Whether a user may make the pool hold more. `usage` has what each holds, and
+//! [`crate::proto::share`] the rule by which they share.
+//!
+//! Operators are bound by the pool's room and by their quota, but have no share to keep to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use crate::proto::directory::{ArrayWrite, Commit};
+use crate::proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
+use crate::proto::{Error, Piece, Reason, Result, Series, Size, Source, TxnId, User};
+
+use crate::directory::arrays::{Array, Arrays, Epoch};
+use crate::directory::budget::StepBudget;
+use crate::directory::catalog::Catalog;
+use crate::directory::footprint::{ENTRY_BYTES, weight_of};
+use crate::directory::index::spans::length;
+use crate::directory::nodes::Nodes;
+use crate::directory::rules::writes::{by_array, under_writes};
+use crate::directory::series::SeriesTable;
+use crate::directory::usage::{Account, Cost, LAPSES};
+
+/// A user may have this many times the directory's memory that is still free.
+const MEMORY_FACTOR: u64 = 3;
+/// Kept old versions can fill the flash as far as operators go. A user may then still hold a small
+/// part of what is left of this percentage of it, which nodes give from their reserve for writers.
+const ASSURED_FLASH_PERCENT: u64 = 92;
+/// That part is one in this many.
+const ASSURED_FLASH_DIVISOR: u64 = 8;
+/// A user's readers may keep this many times the flash that is still free.
+const PINNED_FACTOR: u64 = 7;
+/// However full the pool is, a user's readers may keep this much of old versions.
+const LEAST_PINNED_BYTES: u64 = 64 << 20;
+const LEAST_PINNED_MEMORY_BYTES: u64 = 1 << 20;
+/// However small their quota, this much of a user's dead bytes may wait for compaction unpaid.
+const LEAST_UNPAID_DEAD_BYTES: u64 = 64 << 20;
+/// A rewrite of this many pieces adds next to nothing, and may be what frees flash or repairs a range.
+const FEW_PIECES: usize = 64;
+/// A user who keeps too much of old versions may still keep this many of another user's array, if
+/// the flash has room for them.
+const ASSURED_VERSIONS: usize = 2;
+/// Likewise they may open this many batches. What a batch that has ended still keeps stops none.
+const ASSURED_BATCHES: usize = 2;
+
+/// How far something may fill the directory, in sixteenths of its room. Compaction may fill it all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Level {
+    /// For splitting entries, which is not undone if the write that needed it is refused.
+    Splitting = 12,
+    /// Likewise under an overlay, whose merge may have taken all of that and still not have ended.
+    SplittingUnderOverlay = 13,
+    Ordinary = 14,
+    /// For an operator's changes to the catalog, and for commits that leave it no larger in the end.
+    Reserve = 15,
+}
+
+/// What one check asks of a user's share. Old versions that are freed may help with any of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    Memory {
+        uid: u32,
+        is_operator: bool,
+        added_bytes: u64,
+        level: Level,
+        added_to_backup: u64,
+    },
+    /// For what the pool holds already, and another user has paid for.
+    Takeover {
+        uid: u32,
+        memory_bytes: u64,
+    },
+    Split {
+        uid: u32,
+        is_operator: bool,
+        level: Level,
+        /// Those that were counted, which decide whether the change waits.
+        entries: usize,
+        /// Those that it is likely to add in all, which decide whether the leader releases.
+        foreseen: usize,
+    },
+    Flash {
+        uid: u32,
+    },
+    /// To overwrite an array whose owner's readers keep old versions.
+    Overwrite {
+        uid: u32,
+    },
+    /// To keep one more version of another user's array.
+    Pin {
+        uid: u32,
+        is_assured: bool,
+    },
+}
+
+impl Need {
+    /// The error for a change that does not get it.
+    pub fn refusal(self) -> Error {
+        Error::NoSpace(match self {
+            Self::Memory { uid, .. } | Self::Takeover { uid, .. } | Self::Split { uid, .. } => {
+                Limit::DirectoryMemory.reached_by(uid)
+            }
+            Self::Flash { uid } => Limit::Flash.reached_by(uid),
+            Self::Overwrite { uid } | Self::Pin { uid, .. } => Limit::OldVersions.reached_by(uid),
+        })
+    }
+}
+
+fn keeps_too_much(uid: u32) -> Error {
+    Reason::OldVersions.error(Limit::OldVersions.reached_by(uid))
+}
+
+/// What checks have noted. It has interior mutability because they do not otherwise change the directory.
+#[derive(Debug, Default)]
+pub(crate) struct Unmet {
+    needs: Mutex<BTreeSet<Need>>,
+    is_over_quota: AtomicBool,
+}
+
+impl Unmet {
+    pub fn needs(&self) -> MutexGuard<'_, BTreeSet<Need>> {
+        self.needs.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Whether a quota has refused the attempt.
+    pub fn is_over_quota(&self) -> bool {
+        self.is_over_quota.load(Ordering::Relaxed)
+    }
+}
+
+impl Clone for Unmet {
+    fn clone(&self) -> Self {
+        Self { needs: self.needs().clone().into(), is_over_quota: self.is_over_quota().into() }
+    }
+}
+
+impl PartialEq for Unmet {
+    fn eq(&self, other: &Self) -> bool {
+        let needs = self.needs().clone();
+        needs == *other.needs() && self.is_over_quota() == other.is_over_quota()
+    }
+}
+
+impl Eq for Unmet {}
+
+/// What a change has lacked, and might get if nothing were kept for silent nodes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shortage {
+    /// Whose change it is, or whose entries it has to split.
+    pub(crate) uid: u32,
+    /// It needs them all.
+    pub(crate) needs: BTreeSet<Need>,
+    /// The transaction, if it was staging a record. It may have more to send.
+    pub(crate) stager: Option<TxnId>,
+}
+
+/// The parts of the directory that say what each user holds.
+#[derive(Clone, Copy)]
+pub(crate) struct Shares<'a> {
+    pub nodes: &'a Nodes,
+    pub catalog: &'a Catalog,
+    pub arrays: &'a Arrays,
+    pub series: &'a SeriesTable,
+    /// What the change that is being checked adds to a snapshot of all.
+    pub added_to_backup: u64,
+    /// Old versions that count as freed.
+    pub ignored: Cost,
+    /// Where checks note what they lack, if they are [deferred](crate::directory::Directory::deferring).
+    pub unmet: Option<&'a Unmet>,
+}
+
+impl Shares<'_> {
+    /// About the most memory that the maps, series and catalog take on a voter, with a Raft snapshot.
+    pub fn footprint_bytes(self) -> u64 {
+        let maps_bytes = self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes();
+        maps_bytes.saturating_sub(self.ignored.memory_bytes) + self.catalog_bytes()
+    }
+
+    fn held_bytes(self) -> u64 {
+        self.series.all_held_bytes().saturating_sub(self.ignored.flash_bytes)
+    }
+
+    /// As if all that silent nodes keep were freed, whoever else keeps it.
+    fn released(self) -> Self {
+        Self { ignored: self.arrays.usage.of(LAPSES.0, LAPSES.1), ..self }
+    }
+
+    /// Whether a release may end a shortage.
+    pub fn may_need_release(self, shortage: &Shortage) -> bool {
+        shortage.needs.iter().all(|&need| self.released().meets(need))
+    }
+
+    /// Whether a check passes. One that is deferred does if a release may meet its need.
+    fn allows(self, need: Need) -> bool {
+        self.meets(need)
+            || self.unmet.is_some_and(|unmet| {
+                unmet.needs().insert(need);
+                self.released().meets(need)
+            })
+    }
+
+    fn allows_memory(self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
+        let added_to_backup = self.added_to_backup;
+        self.allows(Need::Memory { uid, is_operator, added_bytes, level, added_to_backup })
+    }
+
+    fn meets(self, need: Need) -> bool {
+        match need {
+            Need::Memory { uid, is_operator, added_bytes, level, added_to_backup } => {
+                Self { added_to_backup, ..self }.has_memory(uid, is_operator, added_bytes, level)
+            }
+            Need::Takeover { uid, memory_bytes } => {
+                let held_bytes = self.arrays.usage.total_of(uid).memory_bytes + memory_bytes;
+                let room_bytes = self.room_bytes(Level::Reserve);
+                is_within_share(held_bytes, self.footprint_bytes(), room_bytes, MEMORY_FACTOR)
+            }
+            Need::Split { uid, is_operator, level, entries, .. } => {
+                self.room_to_split_up_to(level, uid, is_operator) >= entries
+            }
+            Need::Flash { uid } => self.has_flash(uid, 0),
+            // Their memory is part of the owner's share, for which a commit waits instead of failing.
+            Need::Overwrite { uid } => self.may_keep(
+                uid,
+                Cost { memory_bytes: 0, ..self.arrays.usage.of(uid, Account::Pins) },
+            ),
+            Need::Pin { uid, is_assured } => {
+                (self.may_pin_more(uid) || is_assured) && self.has_room_to_keep_more(uid)
+            }
+        }
+    }
+
+    /// The part that is not maps or series.
+    fn catalog_bytes(self) -> u64 {
+        self.arrays.description_bytes() + self.catalog.snapshot_bytes
+    }
+
+    /// The last check of a change to the catalog that `uid` pays for. One that adds nothing always
+    /// passes. So does any while the catalog is small: the map may be full only for the moment, as
+    /// just after a delete, and a catalog change does not wait as a commit does.
+    pub fn check_catalog_room(
+        self,
+        user: &User,
+        uid: u32,
+        old_bytes: u64,
+        new_bytes: u64,
+    ) -> Result<()> {
+        let added_bytes = new_bytes.saturating_sub(old_bytes);
+        let level = if user.operator { Level::Reserve } else { Level::Ordinary };
+        if added_bytes == 0
+            || self.catalog_bytes() + added_bytes <= self.nodes.room_bytes / 32
+            || self.allows_memory(uid, user.operator, added_bytes, level)
+        {
+            return Ok(());
+        }
+        Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(uid)))
+    }
+
+    /// Likewise for an array's name or attributes, which a backup's snapshot is to have room to copy.
+    pub fn check_room_to_describe(
+        self,
+        user: &User,
+        uid: u32,
+        old_bytes: u64,
+        new_bytes: u64,
+    ) -> Result<()> {
+        let added_to_backup = new_bytes.saturating_sub(old_bytes);
+        Self { added_to_backup, ..self }.check_catalog_room(user, uid, old_bytes, new_bytes)
+    }
+
+    /// A commit that replaces at least as many entries as it adds may use the reserve.
+    pub fn has_room_to_commit(self, commit: &Commit, budget: &StepBudget) -> Result<bool> {
+        let Commit { user, writes, series, .. } = commit;
+        let pieces = || writes.iter().flat_map(|write| &write.pieces);
+        let tiles = writes.iter().map(|write| write.tiles.len()).sum::<usize>();
+        let added_bytes = weight_of(pieces(), tiles, series);
+        let arrays = || writes.iter().filter_map(|write| self.arrays.get(write.array));
+        let fits = |level| {
+            arrays().all(|it| self.has_memory(it.access.owner, user.operator, added_bytes, level))
+        };
+        let has_room = fits(Level::Ordinary)
+            || ((self.unmet.is_some() || fits(Level::Reserve)) && {
+                let adds_none = self.entries_replaced(writes, budget) >= pieces().count() + tiles;
+                let level = if adds_none { Level::Reserve } else { Level::Ordinary };
+                arrays().all(|it| {
+                    self.allows_memory(it.access.owner, user.operator, added_bytes, level)
+                })
+            });
+        budget.check().map(|()| has_room)
+    }
+
+    /// Whether an owner's share of the directory has room for as much again as they hold.
+    pub fn could_double(self, owner: u32, is_operator: bool) -> bool {
+        let held_bytes = self.arrays.usage.total_of(owner).memory_bytes;
+        self.has_memory(owner, is_operator, held_bytes, Level::Ordinary)
+    }
+
+    /// How many entries a split may add to an owner's map. A few are always allowed, if any commit is.
+    pub fn room_to_split(self, owner: u32, is_operator: bool) -> usize {
+        self.room_to_split_up_to(Level::Splitting, owner, is_operator)
+    }
+
+    /// Likewise up to another level.
+    pub fn room_to_split_up_to(self, most: Level, owner: u32, is_operator: bool) -> usize {
+        let fits = |entries: usize, level| {
+            self.has_memory(owner, is_operator, entries as u64 * ENTRY_BYTES, level)
+        };
+        let with_bit = |found, bit: u32| {
+            if fits(found | 1 << bit, most) { found | 1 << bit } else { found }
+        };
+        let least = if fits(FEW_PIECES, Level::Reserve) { FEW_PIECES } else { 0 };
+        (0..28).rev().fold(0, with_bit).max(least)
+    }
+
+    /// Whether more entries may be split than the few that are always allowed.
+    pub fn has_room_to_merge(self, owner: u32) -> bool {
+        self.has_memory(owner, false, FEW_PIECES as u64 * ENTRY_BYTES, Level::Splitting)
+    }
+
+    /// The entries that compaction replaces stay until they are collected, or for as long as a reader
+    /// likes. So in the last quarter of the room it may only turn many entries into few.
+    pub fn has_room_to_remap(
+        self,
+        array: &Array,
+        pieces: &[Piece],
+        series: &[Series],
+        tiles: usize,
+    ) -> bool {
+        let total_bytes = self.footprint_bytes() + weight_of(pieces.iter(), tiles, series);
+        let added = pieces.len() + tiles;
+        let replaced = || pieces.iter().map(|it| array.map.live.covered(&it.bytes)).sum::<usize>();
+        total_bytes <= self.nodes.room_bytes / 4 * 3
+            || (total_bytes <= self.nodes.room_bytes
+                && (added <= FEW_PIECES || replaced() >= 8 * added))
+    }
+
+    /// Whether a commit's owner is over their share of flash, or their quota, for garbage that is about to go.
+    pub fn should_await_collection(self, commit: &Commit, budget: &StepBudget) -> bool {
+        let arrays = || commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
+        let owners: BTreeSet<_> = arrays().map(|it| it.access.owner).collect();
+        arrays().any(|it| it.next_death().is_some() && !self.has_flash(it.access.owner, 0))
+            || owners.into_iter().any(|owner| self.may_soon_pay_less(owner, budget))
+    }
+
+    /// An old version keeps dead bytes until it is collected, even if nobody keeps it.
+    fn may_soon_pay_less(self, owner: u32, budget: &StepBudget) -> bool {
+        let mut old = self.arrays.old().take_while(|_| budget.try_spend(1));
+        self.quota(owner).is_some()
+            && self.series.dead_bytes_of(owner).immovable > 0
+            && old.any(|it| it.access.owner == owner && it.next_death().is_some())
+    }
+
+    /// A commit that does not add to an owner's stored bytes passes even when they are over a limit.
+    pub fn check_flash_room(self, commit: &Commit, budget: &StepBudget) -> Result<()> {
+        let is_limited =
+            |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
+        let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
+        for (id, writes) in by_array(commit.writes.iter()) {
+            let array = self.arrays.existing(id)?;
+            if is_limited(array.access.owner) {
+                *growth.entry(array.access.owner).or_default() +=
+                    growth_bytes(array, writes, budget);
+            }
+        }
+        budget.check()?;
+        let mut growing = growth.into_iter().filter(|&(_, added)| added > 0);
+        growing.try_for_each(|(uid, added)| self.check_flash(&commit.user, uid, added as u64))
+    }
+
+    /// Whether `uid` may store `added_bytes` more. A snapshot adds none at first. What it comes to
+    /// keep later is never refused, since that would stop the writer, who may be someone else.
+    pub fn check_flash(self, user: &User, uid: u32, added_bytes: u64) -> Result<()> {
+        self.check_quota(uid, 0, added_bytes)?;
+        self.check_share_of_flash(user, uid)
+    }
+
+    /// Whether a user's quota has room for `added_bytes`, in place of `uncounted_bytes` of what they use.
+    pub fn check_quota(self, uid: u32, uncounted_bytes: u64, added_bytes: u64) -> Result<()> {
+        let used_bytes = self.quota_used_bytes(uid).saturating_sub(uncounted_bytes);
+        match self.quota(uid) {
+            Some(quota) if used_bytes.saturating_add(added_bytes) > quota => {
+                if let Some(unmet) = self.unmet {
+                    unmet.is_over_quota.store(true, Ordering::Relaxed);
+                }
+                Err(Error::NoSpace(format!(
+                    "{}: it is {}, of which {} is used, and this adds {}",
+                    Limit::Quota.reached_by(uid),
+                    Size(quota),
+                    Size(used_bytes),
+                    Size(added_bytes)
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_share_of_flash(self, user: &User, uid: u32) -> Result<()> {
+        if user.operator || self.allows(Need::Flash { uid }) {
+            return Ok(());
+        }
+        Err(Error::NoSpace(Limit::Flash.reached_by(uid)))
+    }
+
+    /// Whether a restore's `added_bytes` are too many for a quota, but might fit once it has replaced
+    /// all of the user's arrays.
+    pub fn needs_overdraft(self, uid: u32, added_bytes: u64) -> bool {
+        let stored_bytes = self.arrays.usage.of(uid, Account::Arrays).data_bytes;
+        self.quota(uid).is_some_and(|quota| {
+            self.quota_used_bytes(uid).saturating_add(added_bytes) > quota
+                && stored_bytes.saturating_add(added_bytes) <= quota.saturating_mul(2)
+        })
+    }
+
+    /// Whether a user's arrays, without their old versions, are within their quota once so many bytes
+    /// of them are gone.
+    pub fn arrays_fit_quota(self, uid: u32, freed_bytes: u64) -> bool {
+        let stored_bytes = self.arrays.usage.of(uid, Account::Arrays).data_bytes;
+        self.quota(uid).is_none_or(|quota| stored_bytes.saturating_sub(freed_bytes) <= quota)
+    }
+
+    /// A batch's user pays for what it stages. Their quota allows for the `replaced_bytes` of their own
+    /// arrays that publishing it will free.
+    pub fn check_flash_to_stage(
+        self,
+        user: &User,
+        added_bytes: u64,
+        replaced_bytes: u64,
+    ) -> Result<()> {
+        let wanted_bytes = self.quota_used_bytes(user.uid).saturating_add(added_bytes);
+        match self.quota(user.uid) {
+            Some(quota) if wanted_bytes.saturating_sub(replaced_bytes) > quota => {
+                self.check_flash(user, user.uid, added_bytes)
+            }
+            _ => self.check_share_of_flash(user, user.uid),
+        }
+    }
+
+    pub fn has_room_to_stage(self, user: &User, added_bytes: u64) -> bool {
+        self.allows_memory(user.uid, user.operator, added_bytes, Level::Ordinary)
+    }
+
+    /// Whether the `owner` of arrays can take over what another user's batch has staged for them.
+    pub fn check_room_to_publish(
+        self,
+        user: &User,
+        owner: u32,
+        data_bytes: i128,
+        memory_bytes: u64,
+    ) -> Result<()> {
+        if data_bytes > 0 {
+            self.check_flash(user, owner, data_bytes as u64)?;
+        }
+        if !user.operator && !self.allows(Need::Takeover { uid: owner, memory_bytes }) {
+            return Err(Error::NoSpace(Limit::DirectoryMemory.reached_by(owner)));
+        }
+        Ok(())
+    }
+
+    /// A batch keeps old versions as a reader does, but of arrays that it may never read.
+    pub fn check_may_hold_versions(self, user: &User) -> Result<()> {
+        let (uid, usage) = (user.uid, &self.arrays.usage);
+        let is_assured = || {
+            self.arrays.holds.open_count_of(uid) < ASSURED_BATCHES
+                && self.has_room_to_keep_more(uid)
+        };
+        if user.operator
+            || self.may_keep(uid, usage.of(uid, Account::Pins) + usage.of(uid, Account::Batches))
+            || is_assured()
+        {
+            return Ok(());
+        }
+        Err(keeps_too_much(uid))
+    }
+
+    /// Old versions arise when an array is overwritten. So an owner whose own readers keep too much
+    /// is stopped from writing, and never from reading.
+    pub fn check_may_overwrite(self, user: &User, array: &Array) -> Result<()> {
+        let owner = array.access.owner;
+        if user.operator
+            || self.catalog.operators.contains(&owner)
+            || self.allows(Need::Overwrite { uid: owner })
+        {
+            return Ok(());
+        }
+        Err(Error::NoSpace(Limit::OldVersions.reached_by(owner)))
+    }
+
+    /// An owner cannot be stopped for what other users keep. So those, once they keep too much, may
+    /// not pile up further versions of that same array.
+    pub fn check_may_pin(self, user: &User, array: &Array, epoch: Epoch) -> Result<()> {
+        let uid = user.uid;
+        let pinned = || array.epochs_kept_by((uid, Account::Pins));
+        let kept = || pinned().chain(array.epochs_kept_by((uid, Account::Batches)));
+        let is_assured = || pinned().nth(ASSURED_VERSIONS - 1).is_none();
+        if user.operator
+            || uid == array.access.owner
+            || kept().next().is_none()
+            || kept().any(|from| from == epoch.from)
+            || self.allows(Need::Pin { uid, is_assured: is_assured() })
+        {
+            return Ok(());
+        }
+        Err(keeps_too_much(uid))
+    }
+
+    fn has_memory(self, uid: u32, is_operator: bool, added_bytes: u64, level: Level) -> bool {
+        let (mut held_bytes, mut total_bytes) = (0, self.footprint_bytes() + added_bytes);
+        if !is_operator {
+            held_bytes = self.arrays.usage.total_of(uid).memory_bytes + added_bytes;
+            total_bytes += self.kept_for_backup_bytes();
+        }
+        is_within_share(held_bytes, total_bytes, self.room_bytes(level), MEMORY_FACTOR)
+            || self.has_assured_memory(uid, added_bytes)
+    }
+
+    /// The room that users leave, besides the reserve, for an operator's snapshot of their arrays.
+    /// What the operators' snapshots have taken of it is in the footprint already.
+    fn kept_for_backup_bytes(self) -> u64 {
+        let added_bytes = self.added_to_backup;
+        let Arrays { copies, usage, .. } = self.arrays;
+        let not_kept =
+            |&it: &u32| copies.bytes_of(it) + usage.of(it, Account::Snapshots).memory_bytes;
+        let reserve_bytes = self.room_bytes(Level::Reserve) - self.room_bytes(Level::Ordinary);
+        (copies.total_bytes() + added_bytes).saturating_sub(
+            self.catalog.operators.iter().map(not_kept).sum::<u64>() + reserve_bytes,
+        )
+    }
+
+    /// Old versions can overfill the directory, because keeping one is never refused. Users who hold
+    /// little must not stop for that, so together they always have a part of the room.
+    fn has_assured_memory(self, uid: u32, added_bytes: u64) -> bool {
+        let (usage, most_bytes) = (&self.arrays.usage, self.nodes.room_bytes / 16);
+        let held_bytes = |uid| usage.total_of(uid).memory_bytes;
+        let all_who_hold_little = || {
+            let users = BTreeSet::from_iter(usage.users());
+            users.into_iter().map(held_bytes).filter(|&bytes| bytes <= most_bytes).sum::<u64>()
+        };
+        held_bytes(uid) + added_bytes <= most_bytes
+            && all_who_hold_little() + added_bytes <= 2 * most_bytes
+            && self.footprint_bytes() <= self.nodes.room_bytes / 2 * 3
+    }
+
+    fn room_bytes(self, level: Level) -> u64 {
+        self.nodes.room_bytes / 16 * level as u64
+    }
+
+    /// Whether a user is within their share of flash, and would be with `per_mille` more. Coding
+    /// and compression are taken to be the same for all users.
+    fn has_flash(self, uid: u32, per_mille: u64) -> bool {
+        let (usage, total_bytes) = (&self.arrays.usage, self.held_bytes());
+        let own_bytes = usage.total_of(uid).data_bytes + self.series.dead_bytes_of(uid).total();
+        let all_bytes = usage.data_bytes() - self.ignored.data_bytes + self.series.all_dead_bytes();
+        let held = u128::from(total_bytes) * u128::from(own_bytes) / u128::from(all_bytes.max(1));
+        let added_bytes = held as u64 / 1000 * per_mille;
+        let (held_bytes, total_bytes) = (held as u64 + added_bytes, total_bytes + added_bytes);
+        held_bytes == 0
+            || is_within_share(held_bytes, total_bytes, self.flash_bytes(), FLASH_FACTOR)
+            || self.has_assured_flash(held_bytes, total_bytes)
+    }
+
+    /// Old versions can take the flash past the users' part, because keeping one is never refused and
+    /// operators write further. Users who hold little must not stop for that.
+    fn has_assured_flash(self, held_bytes: u64, total_bytes: u64) -> bool {
+        let room_bytes = self.nodes.flash_bytes / 100 * ASSURED_FLASH_PERCENT;
+        held_bytes <= room_bytes.saturating_sub(total_bytes) / ASSURED_FLASH_DIVISOR
+    }
+
+    fn flash_bytes(self) -> u64 {
+        self.nodes.flash_bytes / 100 * USERS_FLASH_PERCENT
+    }
+
+    fn may_pin_more(self, uid: u32) -> bool {
+        self.may_keep(uid, self.arrays.usage.of(uid, Account::Pins))
+    }
+
+    /// A user whose readers and open batches keep too much may come to keep as much again by one
+    /// more. The owners must then still have the room to rewrite it, within their shares.
+    fn has_room_to_keep_more(self, uid: u32) -> bool {
+        let Arrays { usage, holds, .. } = self.arrays;
+        let of_batches =
+            Some(usage.of(uid, Account::Batches)).filter(|_| holds.open_count_of(uid) > 0);
+        let kept = usage.of(uid, Account::Pins) + of_batches.unwrap_or_default();
+        self.may_keep(uid, kept) || kept.flash_bytes / 4 * 9 <= self.free_flash_bytes()
+    }
+
+    pub fn free_flash_bytes(self) -> u64 {
+        self.flash_bytes().saturating_sub(self.held_bytes())
+    }
+
+    fn may_keep(self, uid: u32, pinned: Cost) -> bool {
+        let free_memory = self.room_bytes(Level::Ordinary).saturating_sub(self.footprint_bytes());
+        let free_flash = self.free_flash_bytes();
+        // Twice, because a job's ranks still hold views of one sweep while they commit the next.
+        let quota_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
+        pinned.memory_bytes <= free_memory.max(LEAST_PINNED_MEMORY_BYTES)
+            && pinned.flash_bytes
+                <= free_flash.saturating_mul(PINNED_FACTOR).max(LEAST_PINNED_BYTES)
+            && pinned.flash_bytes.min(pinned.data_bytes) <= quota_bytes.max(LEAST_PINNED_BYTES)
+    }
+
+    fn quota(self, uid: u32) -> Option<u64> {
+        self.nodes.membership.quotas.get(&uid).copied()
+    }
+
+    /// Pins come and go as programs run, so they have a limit of their own.
+    fn quota_used_bytes(self, uid: u32) -> u64 {
+        let usage = &self.arrays.usage;
+        usage.of(uid, Account::Arrays).data_bytes
+            + usage.of(uid, Account::Snapshots).data_bytes
+            + self.paid_dead_bytes(uid)
+    }
+
+    /// Compaction soon frees those that no old version keeps, so a sweep or two of them are not paid
+    /// for. The rest are, since a user can keep compaction waiting.
+    fn paid_dead_bytes(self, uid: u32) -> u64 {
+        let dead = self.series.dead_bytes_of(uid);
+        let unpaid_bytes = self.quota(uid).map_or(u64::MAX, |quota| quota.saturating_mul(2));
+        dead.immovable + dead.movable.saturating_sub(unpaid_bytes.max(LEAST_UNPAID_DEAD_BYTES))
+    }
+
+    /// How many entries lie wholly under some writes.
+    fn entries_replaced(self, writes: &[ArrayWrite], budget: &StepBudget) -> usize {
+        let in_place = by_array(writes.iter().filter(|write| write.appended_rows.is_none()));
+        let covered = in_place.iter().filter_map(|(&id, writes)| {
+            Some(under_writes(&self.arrays.get(id)?.map.live, writes, budget).covered)
+        });
+        covered.sum()
+    }
+}
+
+/// How much these writes add to their array's written bytes.
+fn growth_bytes(array: &Array, mut writes: Vec<&ArrayWrite>, budget: &StepBudget) -> i128 {
+    let live = &array.map.live;
+    let runs = writes.iter().flat_map(|write| &write.pieces);
+    let runs = runs.map(|piece| (piece.source, length(&piece.bytes)));
+    let tiles = writes.iter().flat_map(|write| &write.tiles);
+    let all = runs.chain(tiles.map(|tile| (tile.source, live.grid().len(tile))));
+    let stored = all.filter(|&(source, _)| source != Source::Hole);
+    let added: i128 = stored.map(|(_, len)| i128::from(len)).sum();
+    writes.retain(|write| write.appended_rows.is_none());
+    added - i128::from(under_writes(live, &writes, budget).bytes)
+}

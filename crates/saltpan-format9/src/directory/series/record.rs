@@ -1,0 +1,148 @@
+//! What the directory keeps about one series, and which descriptors it will not keep.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::proto::{ArrayId, Error, ExtentRef, Result, Series, Version};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::refcounts::Refcounts;
+
+/// Fewer dead bytes than this are not worth rewriting an extent for.
+const MIN_WASTE_BYTES: u64 = 64 << 10;
+/// One repair takes extents from one aligned window of this many, so that many nodes can share a series.
+const STEP_EXTENTS: u32 = 64;
+
+/// Bytes that no version maps, in extents that are still kept.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DeadBytes {
+    /// Compaction cannot move an old version, of which one byte may keep a whole extent.
+    pub immovable: u64,
+    /// In series of which no old version is kept.
+    pub movable: u64,
+}
+
+impl DeadBytes {
+    pub fn total(self) -> u64 {
+        self.immovable + self.movable
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub series: Arc<Series>,
+    /// Only scratch arrays use it.
+    pub scratch: bool,
+    /// Of the array that it was written for.
+    pub owner: u32,
+    /// For each array that it was written for, a span that holds all the bytes mapped to it.
+    pub uses: Vec<(ArrayId, Range<u64>)>,
+    pub born: Version,
+    /// When bytes of it were last overwritten.
+    pub touched: Version,
+    /// When an extent was last given new holders.
+    pub moved: Version,
+    /// How many of its bytes the newest versions map.
+    pub live_bytes: u64,
+    /// What any kept version maps. An extent is freed when the last of its bytes is released.
+    pub kept: Refcounts,
+    /// The extents that are mostly dead, each with when it last lost bytes.
+    pub wasteful: BTreeMap<u32, Version>,
+    /// The size of the extents that have not been freed, and of all their shards.
+    pub plain_bytes: u64,
+    pub flash_bytes: u64,
+}
+
+impl Record {
+    pub(super) fn new(series: Series, scratch: bool, owner: u32, version: Version) -> Self {
+        let mut record = Self {
+            series: series.into(),
+            scratch,
+            owner,
+            uses: Vec::with_capacity(1),
+            born: version,
+            touched: version,
+            moved: version,
+            live_bytes: 0,
+            kept: Refcounts::default(),
+            wasteful: BTreeMap::new(),
+            plain_bytes: 0,
+            flash_bytes: 0,
+        };
+        record.measure();
+        record
+    }
+
+    pub(super) fn measure(&mut self) {
+        (self.plain_bytes, self.flash_bytes) = (0, 0);
+        for extent in self.series.extents() {
+            self.plain_bytes += extent.plain_len();
+            self.flash_bytes += extent.shard_bytes() * extent.set.holders.len() as u64;
+        }
+    }
+
+    /// Looks again at the extents at these offsets, whose counts have changed.
+    pub(super) fn review_waste(&mut self, offsets: &Range<u64>, now: Version) {
+        let Self { series, kept, wasteful, .. } = self;
+        if kept.is_uniform(series) {
+            return wasteful.clear();
+        }
+        for number in series.numbers_of(offsets) {
+            let (kept_bytes, len) = (kept.of(series, number), series.bytes_of(number).count());
+            let dead_bytes = (len as u64).saturating_sub(kept_bytes);
+            if kept_bytes > 0 && dead_bytes > kept_bytes.max(MIN_WASTE_BYTES) {
+                wasteful.insert(number, now);
+            } else {
+                wasteful.remove(&number);
+            }
+        }
+    }
+
+    /// All its dead bytes, if compaction could free them and they are not too few for that.
+    pub(super) fn slack_bytes(&self) -> u64 {
+        let bytes = self.plain_bytes.saturating_sub(self.live_bytes);
+        let is_movable = self.live_bytes > 0 && self.live_bytes == self.kept.total();
+        if is_movable && bytes > MIN_WASTE_BYTES { bytes } else { 0 }
+    }
+
+    /// Compaction keeps a series about half full, so only the dead bytes beyond that count.
+    pub(super) fn dead_bytes(&self) -> DeadBytes {
+        let kept_bytes = self.kept.total();
+        let bytes = self.plain_bytes.saturating_sub(2 * kept_bytes);
+        match kept_bytes {
+            0 => DeadBytes::default(),
+            _ if kept_bytes == self.live_bytes => DeadBytes { immovable: 0, movable: bytes },
+            _ => DeadBytes { immovable: bytes, movable: 0 },
+        }
+    }
+
+    /// Extents with equal keys make up a *step*: they need the same repair, and get it together.
+    pub fn step_key(extent: &ExtentRef) -> (u32, usize) {
+        (extent.number / STEP_EXTENTS, extent.set_number)
+    }
+}
+
+/// The refusal of a command that no sound node would send.
+pub(crate) fn malformed(problem: &str) -> Error {
+    Error::Refused(format!("its record is malformed: {problem}; this is a bug, please report it"))
+}
+
+/// Turns down a descriptor that no series may have.
+pub(crate) fn check_shape(series: &Series) -> Result<()> {
+    let sets = series.sets();
+    if series.count() > Series::MAX_EXTENTS
+        || !(1..=series.count() as usize).contains(&sets.len())
+        || series.bytes() > u64::from(series.count()) << 32
+        || !series.extents().all(|extent| extent.has_possible_size())
+        || sets.iter().any(|set| set.layout.data == 0 || set.layout.width() != set.holders.len())
+        || sets.iter().any(|set| set.holders.len() > usize::from(u8::MAX))
+    {
+        Err(malformed("an extent's size or layout is impossible"))
+    } else if sets.iter().any(|set| set.nodes().sorted().tuple_windows().any(|(a, b)| a == b)) {
+        Err(malformed("two shards of an extent are on one node"))
+    } else {
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! A named snapshot. It may list millions of arrays, so its clones share them.
+
+use std::sync::Arc;
+
+use crate::proto::{ArrayId, ArrayInfo, GroupInfo, SnapshotInfo, Version};
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+/// It has the fields of [`SnapshotInfo`], and is stored as that would be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Snapshot {
+    pub name: String,
+    pub owner: u32,
+    pub version: Version,
+    pub created_s: u64,
+    pub arrays: ArrayList,
+    pub groups: Vector<Arc<GroupInfo>>,
+    pub ancestors: Vec<GroupInfo>,
+}
+
+impl From<SnapshotInfo> for Snapshot {
+    fn from(info: SnapshotInfo) -> Self {
+        let SnapshotInfo { name, owner, version, created_s, arrays, groups, ancestors } = info;
+        let arrays = Vector::from_iter(arrays.into_iter().map(Arc::new)).into();
+        let groups = groups.into_iter().map(Arc::new).collect();
+        Self { name, owner, version, created_s, arrays, groups, ancestors }
+    }
+}
+
+/// Arrays in the order of their names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vector<Arc<ArrayInfo>>", into = "Vector<Arc<ArrayInfo>>")]
+pub(crate) struct ArrayList {
+    all: Vector<Arc<ArrayInfo>>,
+    by_id: OrdMap<ArrayId, Arc<ArrayInfo>>,
+}
+
+impl ArrayList {
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &ArrayInfo> {
+        self.all.iter().map(Arc::as_ref)
+    }
+
+    pub fn get(&self, id: ArrayId) -> Option<&ArrayInfo> {
+        self.by_id.get(&id).map(Arc::as_ref)
+    }
+
+    pub fn named(&self, name: &str) -> Option<&ArrayInfo> {
+        Some(&self.all[self.search(name).ok()?])
+    }
+
+    /// Its name must come after all others.
+    pub fn push(&mut self, array: ArrayInfo) {
+        let array = Arc::new(array);
+        self.by_id.insert(array.id, array.clone());
+        self.all.push_back(array);
+    }
+
+    pub fn pop(&mut self) -> Option<Arc<ArrayInfo>> {
+        self.by_id.remove(&self.all.pop_back()?.id)
+    }
+
+    pub fn remove(&mut self, id: ArrayId) -> Option<Arc<ArrayInfo>> {
+        let array = self.by_id.remove(&id)?;
+        Some(self.all.remove(self.search(&array.spec.name).ok()?))
+    }
+
+    fn search(&self, name: &str) -> Result<usize, usize> {
+        self.all.binary_search_by(|it| it.spec.name.as_str().cmp(name))
+    }
+}
+
+impl From<Vector<Arc<ArrayInfo>>> for ArrayList {
+    fn from(all: Vector<Arc<ArrayInfo>>) -> Self {
+        Self { by_id: all.iter().map(|it| (it.id, it.clone())).collect(), all }
+    }
+}
+
+impl From<ArrayList> for Vector<Arc<ArrayInfo>> {
+    fn from(list: ArrayList) -> Self {
+        list.all
+    }
+}

@@ -1,0 +1,283 @@
+//! The state machine: its parts, and which module carries out each command.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::proto::directory::{
+    Applied, Command, Maintenance, Member, Membership, NodeState, Rules,
+};
+use crate::proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::arrays::Arrays;
+use crate::directory::batches::Batches;
+use crate::directory::budget::{LOCKING, PUBLISHING, StepBudget};
+use crate::directory::catalog::Catalog;
+use crate::directory::commands::outliner::Outliner;
+use crate::directory::locks::{Locks, Ticket};
+use crate::directory::nodes::Nodes;
+use crate::directory::outcomes::{Attempt, Outcomes};
+use crate::directory::rules::losses::Losses;
+use crate::directory::rules::names::Names;
+use crate::directory::rules::protection::Protection;
+use crate::directory::rules::shares::{Shares, Shortage, Unmet};
+use crate::directory::rules::verdicts::Verdicts;
+use crate::directory::series::SeriesTable;
+use crate::directory::usage::Cost;
+
+/// Everything that the pool agrees on. Its serde form is the snapshot: see `format` before changing a field.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Directory {
+    pub(crate) version: Version,
+    pub(crate) nodes: Nodes,
+    pub(crate) catalog: Catalog,
+    pub(crate) arrays: Arrays,
+    pub(crate) series: SeriesTable,
+    pub(crate) locks: Locks,
+    pub(crate) last_ticket: Ticket,
+    pub(crate) batches: Batches,
+    pub(crate) outcomes: Outcomes,
+    /// For each array, the last transaction that could not stage a record because of its overlay.
+    pub(crate) merge_waiters: BTreeMap<ArrayId, TxnId>,
+    /// For the staging arrays whose outlines are half made.
+    pub(crate) outliners: BTreeMap<ArrayId, Outliner>,
+    /// By snapshot, the names of the arrays that were purged from it.
+    pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
+    /// The hidden arrays of restores that a quota had no room for, each with its source.
+    pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
+    /// By which the next entry is decided.
+    #[serde(skip)]
+    pub(crate) rules: Rules,
+    /// The versions that a rebuild has skipped or left in doubt. Readers may have seen other bytes there.
+    #[serde(skip)]
+    pub(crate) uncertain_versions: Vec<Range<Version>>,
+    /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
+    #[serde(skip)]
+    pub(crate) shortages: Vec<Shortage>,
+    /// What its checks have lacked so far, while they are [deferred](Self::deferring).
+    #[serde(skip)]
+    pub(crate) unmet: Option<Unmet>,
+}
+
+/// What a command means for the world outside the directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Effects {
+    /// Shards that no series lists any more, each with its holder.
+    pub garbage: Vec<(NodeId, Garbage)>,
+    /// Where an answer that was *Pending* may now be another.
+    pub changed: Vec<Topic>,
+    /// What a user's change has to wait for, of the room that is kept for silent nodes.
+    pub shortages: Vec<Shortage>,
+}
+
+/// What a question that is *Pending* waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    /// A transaction's request for locks is granted, or ends.
+    Locks(TxnId),
+    /// An array changes.
+    Array(ArrayId),
+}
+
+impl Directory {
+    /// Who is in the pool.
+    pub fn membership(&self) -> &Membership {
+        &self.nodes.membership
+    }
+
+    /// About the most memory that it takes on a voter, with a snapshot.
+    pub fn footprint_bytes(&self) -> u64 {
+        self.shares().footprint_bytes()
+    }
+
+    pub(crate) fn shares(&self) -> Shares<'_> {
+        Shares {
+            nodes: &self.nodes,
+            catalog: &self.catalog,
+            arrays: &self.arrays,
+            series: &self.series,
+            added_to_backup: 0,
+            ignored: Cost::default(),
+            unmet: self.unmet.as_ref(),
+        }
+    }
+
+    pub(crate) fn losses(&self) -> Losses<'_> {
+        Losses { nodes: &self.nodes, arrays: &self.arrays, series: &self.series }
+    }
+
+    pub(crate) fn verdicts(&self) -> Verdicts<'_> {
+        Verdicts { nodes: &self.nodes, series: &self.series }
+    }
+
+    pub(crate) fn protection(&self) -> Protection<'_> {
+        Protection { nodes: &self.nodes, series: &self.series, outcomes: &self.outcomes }
+    }
+
+    pub(crate) fn names(&self) -> Names<'_> {
+        Names { catalog: &self.catalog, arrays: &self.arrays }
+    }
+
+    /// Passes over log entries that hold no command.
+    pub fn advance(&mut self, version: Version) {
+        self.version = self.version.max(version);
+    }
+
+    /// Applies the log entry `version`, which must be later than all before it, in about `allowance`
+    /// steps at most. No command can panic. One that fails changes nothing, except that its
+    /// transaction is refused.
+    pub fn apply_within(
+        &mut self,
+        version: Version,
+        command: Command,
+        allowance: u64,
+    ) -> (Result<Applied>, Effects) {
+        if version <= self.version {
+            let problem = format!("log entry {version} does not follow entry {}", self.version);
+            return (Err(Error::BadValue(problem)), Effects::default());
+        }
+        self.version = version;
+        let publishes = matches!(
+            command,
+            Command::Commit(_)
+                | Command::LockAndCommit { .. }
+                | Command::JointCommit(_)
+                | Command::Stage(_)
+                | Command::Publish { .. }
+                | Command::CommitRevised { .. }
+                | Command::PublishRevised { .. }
+                | Command::Remap(_)
+                | Command::Catalog { .. }
+                | Command::CatalogIf { .. }
+        );
+        let budget = StepBudget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
+        let is_users = publishes && !matches!(command, Command::Remap(_));
+        let stager =
+            if let Command::Stage(stage) = &command { Some(stage.commit.txn) } else { None };
+        let applied = self.dispatch(command, &budget);
+        let mut shortages = std::mem::take(&mut self.shortages);
+        let waits =
+            matches!(applied, Ok(Applied::Crowded | Applied::Busy | Applied::AwaitsCollection(_)));
+        shortages.retain(|_| is_users && waits);
+        shortages.iter_mut().for_each(|it| it.stager = stager);
+        self.review_newly_due(&StepBudget::new(budget.left(), LOCKING));
+        let locks = self.locks.take_settled().into_iter().map(Topic::Locks);
+        let changed = self.arrays.take_changed();
+        if self.follows(Rules::Format9) {
+            changed.iter().for_each(|&(id, before)| self.arrays.close_old_versions(id, before));
+        }
+        let changed = locks.chain(changed.into_iter().map(|(id, _)| Topic::Array(id)));
+        let (garbage, changed) = (self.series.take_freed(), changed.collect());
+        (applied, Effects { garbage, changed, shortages })
+    }
+
+    fn dispatch(&mut self, command: Command, budget: &StepBudget) -> Result<Applied> {
+        let done = |()| Applied::Done;
+        match command {
+            Command::Join {
+                node,
+                after,
+                instance,
+                address,
+                domain,
+                capacity_bytes,
+                directory_bytes,
+            } => {
+                let incarnation = Incarnation(self.version.0);
+                let is_kept_out = self.nodes.is_kept_out(node);
+                let state = if is_kept_out { NodeState::Drained } else { NodeState::Joining };
+                let member =
+                    Member { address, domain, incarnation, instance, state, capacity_bytes };
+                self.join(node, after, member, directory_bytes)
+            }
+            Command::Rejoin { node, after, instance } => self.rejoin(node, after, instance),
+            Command::Missing { node, shards } => {
+                self.lose_shards(node, &shards);
+                Ok(Applied::Done)
+            }
+            Command::Found { node, shards } => {
+                self.take_back(node, &shards);
+                Ok(Applied::Done)
+            }
+            Command::Ready { node, incarnation } => self.ready(node, incarnation).map(done),
+            Command::Drain { node, mode, user } => self.drain(node, mode, &user).map(done),
+            Command::Undrain { node, user } => self.undrain(node, &user).map(done),
+            Command::Catalog { txn, user, change, fresh_id } => {
+                self.decide_catalog_change(txn, &user, (change, Vec::new()), fresh_id, budget)
+            }
+            Command::CatalogIf { txn, user, change, fresh_id, expected } => {
+                self.decide_catalog_change(txn, &user, (change, expected), fresh_id, budget)
+            }
+            Command::Lock(request) => self.lock(request, budget),
+            Command::Commit(commit) => self.decide_commit(commit, None, budget),
+            Command::CommitRevised { commit, revised } => {
+                self.decide_commit(commit, Some(&revised), budget)
+            }
+            Command::PublishRevised { txn, revised } => {
+                self.ending_batch(txn, budget, |it| it.decide_publish(txn, Some(&revised), budget))
+            }
+            Command::LockAndCommit { request, rows, commit } => {
+                self.lock_and_commit(request, rows, commit, budget)
+            }
+            Command::JointLock(joint) => Ok(self.lock_jointly(joint, budget)),
+            Command::JointCommit(joint) => Ok(self.commit_jointly(joint, budget)),
+            Command::OpenBatch { txn, user, owner } => self.open_batch(txn, user, owner),
+            Command::Stage(stage) => self.decide_stage(stage, budget),
+            Command::Publish { txn } => {
+                self.ending_batch(txn, budget, |it| it.decide_publish(txn, None, budget))
+            }
+            Command::Refuse { txn } => self.ending_batch(txn, budget, |it| it.settle(txn)),
+            Command::Close { txn } => self.ending_batch(txn, budget, |it| it.close(txn)),
+            Command::Relocate { txn, extents, incarnations } => {
+                self.decide(txn, |directory| directory.relocate(txn, extents, &incarnations))
+            }
+            Command::Remap(remap) => {
+                self.decide(remap.txn, |directory| match directory.remap(remap, budget) {
+                    Err(_) if budget.wants_more() => Ok(Attempt::OverBudget),
+                    attempt => attempt,
+                })
+            }
+            Command::Hold { nodes, for_s, user } => self.hold(&nodes, for_s, &user).map(done),
+            Command::Barrier => Ok(Applied::Done),
+            Command::Maintenance(maintenance) => Ok(self.maintenance(maintenance, budget)),
+        }
+    }
+
+    fn maintenance(&mut self, maintenance: Maintenance, budget: &StepBudget) -> Applied {
+        match maintenance {
+            Maintenance::Expire { node, incarnation } => self.expire(node, incarnation),
+            Maintenance::Lapse { node, incarnation } => self.lapse(node, incarnation),
+            Maintenance::Exit { node, incarnation } => self.exit(node, incarnation),
+            Maintenance::AbandonBatch { txn } => self.abandon_batch(txn),
+            Maintenance::Release { node, lapsed_at, keeps_shards } => {
+                self.release(node, lapsed_at, keeps_shards)
+            }
+            Maintenance::ReleaseArrays { node, lapsed_at, arrays } => {
+                self.release_arrays(node, lapsed_at, arrays)
+            }
+            Maintenance::ReleaseShards { node, lapsed_at } => self.release_shards(node, lapsed_at),
+            Maintenance::Collect { horizon, pins } => {
+                let horizon = horizon.min(Version(self.version.0 - 1));
+                let pins = pins.into_iter().collect();
+                self.arrays.collect(horizon, &pins, &mut self.series);
+            }
+            Maintenance::Overtake { txn } => return self.overtake(txn, budget),
+            Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
+            Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Maintenance::Move { node, address } => self.move_node(node, address),
+            Maintenance::AgeHolds { elapsed_s } => self.age_holds(elapsed_s),
+            Maintenance::AwaitMembers { lost } => self.await_members(&lost),
+            Maintenance::StopAwaiting { nodes } => self.stop_awaiting(&nodes),
+            Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
+            Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
+            Maintenance::FreeDeleted => self.go_on_freeing(),
+            Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
+            Maintenance::JoinTiles { array } => self.join_tiles(array),
+            Maintenance::AdoptRules(rules) => self.adopt_rules(rules),
+            Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
+            Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
+        }
+        Applied::Done
+    }
+}

@@ -1,0 +1,59 @@
+//! The vocabulary of saltpan: ids, ranges, messages and errors. No I/O and no clock.
+
+mod array;
+pub mod codec;
+pub mod directory;
+mod doubt;
+mod error;
+mod extent;
+mod group;
+mod ids;
+mod index;
+mod revision;
+mod selection;
+mod series;
+pub mod share;
+mod size;
+pub mod team;
+mod tile;
+mod transaction;
+
+pub use array::{
+    Access, ArrayInfo, ArraySpec, CatalogChange, Fill, MAX_NAME_BYTES, STAGING_PREFIX,
+    SnapshotInfo, User, check_dims, check_name, dims_bytes,
+};
+pub use doubt::Doubt;
+pub use error::{Conflict, Error, Reason, Result};
+pub use extent::{
+    Extent, Holder, Layout, Piece, ShardKey, ShardName, Source, shard_bytes_on_flash,
+};
+pub use group::{GroupInfo, STICKY};
+pub use ids::{ArrayId, ExtentId, Incarnation, NodeId, SeriesId, TxnId, Version};
+pub use index::{Axis, Index};
+pub use revision::{Edit, Expected, MovedBytes, Revision};
+pub use selection::Selection;
+pub use series::{ExtentRef, Garbage, HolderSet, Series, SeriesKey};
+pub use size::Size;
+pub use tile::{Grid, Tile};
+pub use transaction::{Committed, Declared, Intent, Opened, Outcome, check_ranges};
+
+/// The unit of direct I/O and of memory mapping.
+pub const PAGE_BYTES: u64 = 4096;
+
+/// The unit in which an extent is compressed.
+pub const FRAME_BYTES: u64 = 64 << 10;
+
+/// How many simultaneous node losses saved data survives.
+pub const TOLERATED_LOSSES: u8 = 2;
+
+/// How many nodes vote in a pool that has enough of them: a majority outlasts those losses.
+pub const VOTERS: usize = 2 * TOLERATED_LOSSES as usize + 1;
+
+/// A drain must leave the other nodes' flash no fuller than this.
+pub const MAX_DRAIN_FILL_PERCENT: u128 = 90;
+
+/// The most separate runs that a write range with steps may have. One without steps is a [`Tile`].
+pub const MAX_WRITE_RUNS: u64 = 65_536;
+
+/// What a writer is told whose record would be too slow to apply.
+pub const TOO_MANY_PIECES: &str = "the transaction writes or replaces too many separate pieces for one commit; write longer runs, or split it into the parts of a batch";
