@@ -166,7 +166,7 @@ unsafe extern "C" fn saltpan_shape(
         let info = &required(array, "array")?.info;
         if !shape.is_null() {
             let (array, rows) = ((info.id, &*info.spec.name), info.spec.shape.first());
-            saltpan_client::team::admit_length_read(array, rows.map_or(0, |it| *it), (None, None))?;
+            saltpan_team::admit_length_read(array, rows.map_or(0, |it| *it), (None, None))?;
         }
         // SAFETY: the header's contract.
         unsafe { give_shape(axes, shape, &info.spec.shape) };

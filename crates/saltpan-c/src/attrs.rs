@@ -3,9 +3,10 @@
 use std::ffi::{c_char, c_int};
 
 use indexmap::IndexMap;
-use saltpan_client::{Pool, team};
+use saltpan_client::Pool;
 use saltpan_files::untagged_json;
 use saltpan_proto::{ArrayId, Conflict, Edit, Error, Expected, Reason, Result, Revision};
+use saltpan_team as team;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
 

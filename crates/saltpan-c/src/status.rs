@@ -15,6 +15,7 @@ thread_local! {
 
 /// Runs the body of a call, and turns its result into a `saltpan_status`.
 pub fn status(body: impl FnOnce() -> Result<()>) -> c_int {
+    saltpan_team::guard_process();
     let Err(error) = uncancelled(|| deferring_signals(body)) else { return 0 };
     let message = || c_string(&error.to_string());
     if LAST_ERROR.try_with(|last| last.replace(message())).is_err() {

@@ -4,8 +4,8 @@ use std::ffi::{CString, c_char, c_int};
 use std::sync::{Mutex, PoisonError};
 
 use saltpan_client::Pool;
-use saltpan_client::team::{self, Element, Reduction, Team, Variables};
 use saltpan_proto::{Error, Result};
+use saltpan_team::{self as team, Element, Reduction, Team, Variables};
 
 use crate::argument::{Out, buffer, give, items, required, text, unsigned};
 use crate::status::{c_string, status};

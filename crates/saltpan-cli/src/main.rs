@@ -44,6 +44,7 @@ fn main() -> ExitCode {
 }
 
 fn run(Args { pool, command }: Args) -> Result<()> {
+    saltpan_team::guard_process();
     let target = Target::new(pool);
     match command {
         Command::Up(args) => standin::up(target.dir()?, &args),

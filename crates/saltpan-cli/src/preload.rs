@@ -6,9 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail};
-use saltpan_client::team;
 use saltpan_client::trust::is_installed_with;
 use saltpan_proto::preload::MPI_SETTINGS;
+use saltpan_team as team;
 
 use crate::package;
 

@@ -34,7 +34,7 @@ pub(crate) fn spawn(
     kept: Vec<RawFd>,
     body: impl FnOnce() + Send + 'static,
 ) -> Result<()> {
-    last_thread::watch_main();
+    last_thread::watch_main(spawn_exit_watcher);
     let (proxy, (isolated, wait)) = (proxy()?, mpsc::sync_channel(1));
     start_thread(name, move || {
         keep_only(kept);
@@ -47,6 +47,14 @@ pub(crate) fn spawn(
     })?;
     let _ = wait.recv();
     Ok(())
+}
+
+fn spawn_exit_watcher() {
+    let _ = spawn("saltpan-last", Vec::new(), || {
+        last_thread::await_last_thread();
+        // The program's exit handlers need its descriptors, and may touch views.
+        with_program_descriptors(|| _ = start_thread("saltpan-exit", last_thread::exit));
+    });
 }
 
 /// Runs a task on a thread that has the program's descriptor table, and waits for it.
@@ -203,7 +211,7 @@ fn drop_blank_thread_locals() {
 
 /// Prints an error. It avoids the lock on `stderr`, which a thread that is stopped in a fault may
 /// hold.
-pub(crate) fn warn(problem: &str) {
+pub fn warn(problem: &str) {
     let line = format!("saltpan: {problem}\n");
     with_program_descriptors(move || {
         // SAFETY: the line is this long.

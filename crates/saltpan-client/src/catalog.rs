@@ -3,7 +3,7 @@
 use saltpan_proto::local::{Call, Reply};
 use saltpan_proto::{check_name, check_not_staged};
 
-use crate::team::guard;
+use crate::guard::guard;
 use crate::wire::unpack;
 use crate::{
     ArrayInfo, ArraySpec, CatalogChange, Edit, Error, ErrorKind, GroupInfo, Pool, Result, Revision,
@@ -31,10 +31,10 @@ impl Pool {
             Ok(found)
         };
         match self.make(edit, open) {
-            Err(taken @ Error { kind: ErrorKind::AlreadyExists, .. }) if guard::is_job() => self
+            Err(taken @ Error { kind: ErrorKind::AlreadyExists, .. }) if guard().is_job() => self
                 .open(&spec.name)
                 .ok()
-                .filter(|it| guard::is_as_asked(&it.spec, &spec))
+                .filter(|it| guard().is_as_asked(&it.spec, &spec))
                 .ok_or(taken),
             made => made,
         }
@@ -48,7 +48,7 @@ impl Pool {
         mode: Option<u16>,
         exist_ok: bool,
     ) -> Result<GroupInfo> {
-        let exist_ok = exist_ok || guard::is_job();
+        let exist_ok = exist_ok || guard().is_job();
         let edit = Edit::CreateGroup { name: name.into(), attrs, layout, mode, exist_ok };
         self.make(edit, |_| self.open_group(name))
     }

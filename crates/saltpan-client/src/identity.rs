@@ -8,7 +8,7 @@ const PLAIN: [&str; 8] = ["-m", "-u", "-um", "-B", "-I", "-O", "-OO", "--vanilla
 
 pub(crate) fn message() -> ToNode {
     let variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
-    let job = crate::team::label().or_else(|| variable("SLURM_JOB_ID"));
+    let job = crate::launcher::label().or_else(|| variable("SLURM_JOB_ID"));
     let line = std::fs::read("/proc/self/cmdline").unwrap_or_default();
     let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let of_memory = |line: &&str| matches!(line.split(':').nth(1), Some("" | "memory"));

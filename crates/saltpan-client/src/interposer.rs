@@ -12,6 +12,7 @@ use std::sync::OnceLock;
 
 use saltpan_proto::preload::{Client, Interface, SYMBOL};
 
+use crate::guard::guard;
 use crate::{Error, Result, trust};
 
 /// The library's path, in place of the one that was installed with this one; or `none`.
@@ -58,7 +59,7 @@ pub(crate) fn connect(client: Client) -> Result<()> {
     }
     if let Some(interface) = interface() {
         (interface.connect)(client);
-        crate::team::follow_files();
+        guard().handle_preload();
     } else if !is_off && !symbol(c"PMPI_Comm_rank").is_null() {
         let remedy = "this program has MPI, which needs libsaltpan_preload.so to use views; start \
             it with `saltpan exec -- PROGRAM`";
@@ -111,6 +112,11 @@ fn own_path() -> Option<PathBuf> {
     let start = format!("{base:08x}-");
     let line = maps.split(|&byte| byte == b'\n').find(|it| it.starts_with(start.as_bytes()))?;
     Some(OsStr::from_bytes(&line[line.iter().position(|&byte| byte == b'/')?..]).into())
+}
+
+/// Has the library note this process's uses of files, in the log that the environment names.
+pub fn start_file_log() {
+    interface().inspect(|it| (it.start_file_log)());
 }
 
 pub(crate) fn add_span(addresses: Range<usize>, keeps_rights: bool) {

@@ -48,7 +48,7 @@ pub(crate) fn running_time() -> Instant {
 
 /// How long a call waits, and whether it can be interrupted.
 #[derive(Clone, Copy)]
-pub(crate) struct WaitLimit {
+pub struct WaitLimit {
     deadline: Option<Instant>,
     next_check: Option<Instant>,
     /// Set if the deadline moves this far ahead whenever the node shows that it is running.
@@ -57,7 +57,7 @@ pub(crate) struct WaitLimit {
 
 impl WaitLimit {
     /// Until interrupted, or for `limit` if there is one.
-    pub(crate) fn interruptible(limit: Option<Duration>) -> Self {
+    pub fn interruptible(limit: Option<Duration>) -> Self {
         let now = running_time();
         Self {
             deadline: limit.and_then(|limit| now.checked_add(limit)),
@@ -104,7 +104,7 @@ impl WaitLimit {
 
     /// How long to sleep before asking again, or why to stop. The check and signal handlers run the
     /// program's own code, so the caller must hold no lock that serves other threads.
-    pub(crate) fn next_sleep(&mut self) -> Result<Duration> {
+    pub fn next_sleep(&mut self) -> Result<Duration> {
         deferral::run_due_handlers();
         let now = running_time();
         if self.next_check.is_some_and(|at| at <= now) {

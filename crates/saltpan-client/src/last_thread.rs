@@ -3,13 +3,13 @@
 //! The C library would do that, but it counts the library's threads too, and some of those never end.
 
 use std::ffi::c_void;
-use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
+use crate::lock;
 use crate::per_process::PerProcess;
-use crate::{background, lock};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 const LOOK_AT_MAIN_EVERY: Duration = Duration::from_millis(500);
@@ -29,10 +29,13 @@ pub(crate) fn counted(body: impl FnOnce()) {
 
 /// Has the main thread's `pthread_exit` noticed. Only that thread can give its own key a value, so if another
 /// comes here first, a thread looks now and then. Returning from `main` runs no key's destructor.
-pub(crate) fn watch_main() {
+///
+/// `spawn_looker` must start a library thread that calls [`await_last_thread`], and then [`exit`].
+pub(crate) fn watch_main(spawn_looker: fn()) {
     extern "C" fn at_pthread_exit(_: *mut c_void) {
         start_looking();
     }
+    watch().spawn_looker.get_or_init(|| spawn_looker);
     let has_key = &watch().has_key;
     if rustix::thread::gettid() != rustix::process::getpid() {
         if !has_key.load(SeqCst) {
@@ -53,6 +56,7 @@ pub(crate) fn watch_main() {
 struct Watch {
     has_key: AtomicBool,
     is_looking: AtomicBool,
+    spawn_looker: OnceLock<fn()>,
 }
 
 fn watch() -> &'static Watch {
@@ -61,12 +65,15 @@ fn watch() -> &'static Watch {
 }
 
 fn start_looking() {
-    if !watch().is_looking.swap(true, SeqCst) {
-        let _ = background::spawn("saltpan-last", Vec::new(), await_last_thread);
+    if let Some(spawn_looker) = watch().spawn_looker.get()
+        && !watch().is_looking.swap(true, SeqCst)
+    {
+        spawn_looker();
     }
 }
 
-fn await_last_thread() {
+/// Returns once only the library's threads are left.
+pub(crate) fn await_last_thread() {
     loop {
         match threads_after_main() {
             Some(0) => break,
@@ -74,15 +81,15 @@ fn await_last_thread() {
             None => std::thread::sleep(LOOK_AT_MAIN_EVERY),
         }
     }
-    // The program's exit handlers need its descriptors, and may touch views.
+}
+
+/// Ends the process, as the C library would have.
+pub(crate) fn exit() {
     // SAFETY: a zeroed signal set is empty, and no thread of the program's is left to call `exit` too.
-    let exit = || unsafe {
+    unsafe {
         libc::pthread_sigmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut());
         libc::exit(0)
-    };
-    background::with_program_descriptors(move || {
-        _ = background::start_thread("saltpan-exit", exit)
-    });
+    }
 }
 
 /// How many threads the program has at most, once its main one has ended.

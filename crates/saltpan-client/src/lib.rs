@@ -24,6 +24,7 @@ mod blank;
 mod cancellation;
 mod catalog;
 mod changes;
+mod complaints;
 mod connection;
 mod copy;
 mod dask;
@@ -34,10 +35,12 @@ mod forecast;
 mod fork;
 mod fork_gate;
 mod gather;
+pub mod guard;
 mod identity;
 mod interposer;
 mod interrupt;
 mod last_thread;
+pub mod launcher;
 mod link;
 mod listing;
 mod locate;
@@ -48,6 +51,7 @@ mod per_process;
 mod pin;
 mod pool;
 pub mod preload;
+pub mod rank;
 mod remote;
 mod renewal;
 mod restart_wait;
@@ -56,7 +60,6 @@ mod session;
 mod signals;
 mod slot_pairs;
 pub mod spill;
-pub mod team;
 mod transaction;
 mod trap;
 pub mod trust;
@@ -70,6 +73,7 @@ pub use allocator::NeverWaiting;
 pub use batch::Batch;
 pub use cancellation::uncancelled;
 pub use catalog::default_mode;
+pub use complaints::{Complaint, Complaints};
 pub use dask::may_be_repeated_by_dask;
 pub use deferral::deferring_signals;
 pub use gather::Lattice;
@@ -77,7 +81,7 @@ pub use interrupt::set_interrupt_check;
 pub use listing::Listing;
 pub use mapping::check_page_size;
 pub use pin::{Pin, PinnedTree};
-pub use pool::{BeginOptions, Pool};
+pub use pool::{BeginOptions, GuardedBegin, Pool, set_guard};
 pub use restart_wait::limit_restart_wait;
 pub use saltpan_proto::local::Hints;
 pub use saltpan_proto::status::{self, Counters, PoolStatus};
@@ -95,12 +99,20 @@ pub use trap::{
 };
 pub use view::{PinnedSpan, View};
 
+/// What `saltpan-team` needs in order to wait, fork and fail as this crate does.
+pub mod process {
+    pub use crate::background::warn;
+    pub use crate::interposer::start_file_log;
+    pub use crate::interrupt::WaitLimit;
+    pub use crate::per_process::PerProcess;
+}
+
 /// Locks whether or not a holder panicked: no critical section here is left half done.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The error for a system call that failed on this machine.
-fn system_error(doing: &str, error: impl Into<std::io::Error>) -> Error {
+pub fn system_error(doing: &str, error: impl Into<std::io::Error>) -> Error {
     Error::unavailable(format!("cannot {doing}: {}", error.into()))
 }

@@ -19,15 +19,17 @@ pub(crate) fn begin_generation() {
 }
 
 /// A static that each process makes for itself, without touching its parent's locks.
-pub(crate) struct PerProcess<T>(AtomicPtr<(u64, OnceLock<T>)>);
+pub struct PerProcess<T>(AtomicPtr<(u64, OnceLock<T>)>);
 
 impl<T: Send + Sync> PerProcess<T> {
-    pub(crate) const fn new() -> Self {
+    /// It has no value yet.
+    #[expect(clippy::new_without_default)]
+    pub const fn new() -> Self {
         Self(AtomicPtr::new(std::ptr::null_mut()))
     }
 
     /// The value, made anew if it is the parent's or is no longer usable. Old ones are leaked.
-    pub(crate) fn get(&self, is_usable: impl Fn(&T) -> bool, make: impl FnOnce() -> T) -> &T {
+    pub fn get(&self, is_usable: impl Fn(&T) -> bool, make: impl FnOnce() -> T) -> &T {
         loop {
             let current = self.0.load(Ordering::Acquire);
             // SAFETY: cells are leaked, so one that was published stays valid.

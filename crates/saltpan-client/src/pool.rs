@@ -11,11 +11,12 @@ use saltpan_proto::status::{LockCursor, LockStatus};
 use saltpan_proto::{ArrayListing, Reason};
 
 use crate::catalog::apply_umask;
+use crate::complaints::Complaint;
 use crate::connection::{self, Connection};
+use crate::guard::{GUARD, Guard, guard};
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
-use crate::team::{Complaint, guard};
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, ErrorKind, Expected,
@@ -56,6 +57,22 @@ pub struct Pool {
     memory_bytes: u64,
     socket: Arc<Path>,
     connection: Connection,
+}
+
+/// Runs a begin call, which is its last argument. It may refuse the call, or change its options.
+pub type GuardedBegin = fn(
+    &Pool,
+    &[(Declared, Hints)],
+    BeginOptions,
+    &dyn Fn(BeginOptions) -> Result<Transaction>,
+) -> Result<Transaction>;
+
+static GUARDED_BEGIN: std::sync::OnceLock<GuardedBegin> = std::sync::OnceLock::new();
+
+/// Guards all later calls of this process and its forks. Only the first guard counts.
+pub fn set_guard(guard: &'static dyn Guard, begin: GuardedBegin) {
+    GUARD.get_or_init(|| guard);
+    GUARDED_BEGIN.get_or_init(|| begin);
 }
 
 impl Pool {
@@ -132,7 +149,9 @@ impl Pool {
     }
 
     pub(crate) fn change_with_reply(&self, change: CatalogChange) -> Result<(TxnId, Reply)> {
-        guard::change(self, change.spelled_out(), |change, fence| self.send_change(change, fence))
+        let change = change.spelled_out();
+        let conditions = guard().admit_change(self.id(), &change)?;
+        self.send_change(change, conditions).map_err(|error| guard().explain(error))
     }
 
     fn send_change(
@@ -280,11 +299,15 @@ impl Pool {
         ranges: &[(Declared, Hints)],
         options: BeginOptions,
     ) -> Result<Transaction> {
-        guard::begin(self, ranges, options, |options| {
+        let call = |options: BeginOptions| {
             self.repeating_within(options.timeout, |session, timeout| {
                 self.begin_in(session, ranges, BeginOptions { timeout, ..options })
             })
-        })
+        };
+        match GUARDED_BEGIN.get() {
+            Some(guarded) => guarded(self, ranges, options, &call),
+            None => call(options),
+        }
     }
 
     fn begin_in(
@@ -355,7 +378,7 @@ impl Pool {
             let reply =
                 session.link.call(Call::BeginBatch { txn: remote.handle, thread }, wait_limit)?;
             let begun = unpack!(reply, Reply::Begun { id, version, .. } => (id, version))?;
-            guard::fence_in(self, begun.0);
+            guard().handle_batch(self.id(), begun.0);
             Ok(Batch(Transaction::of_batch((&self.connection, session), remote, begun, thread)))
         })
     }

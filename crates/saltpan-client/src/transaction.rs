@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use rangemap::RangeSet;
 use saltpan_proto::local::{BlockGrid, Call, ReadRange, Reply, ToNode};
 
+use crate::complaints::Complaint;
 use crate::connection::Connection;
+use crate::guard::guard;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Renewable;
 use crate::per_process::ProcessOwned;
@@ -18,7 +20,6 @@ use crate::remote::{Remote, RemoteRange};
 use crate::renewal::{Begun, Renewals};
 use crate::restart_wait::is_final;
 use crate::session::Session;
-use crate::team::{Complaint, guard};
 use crate::view::interleaved;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
@@ -348,7 +349,11 @@ impl Transaction {
 
     /// [`Self::commit`], with a revision that happens with it or refuses it.
     pub fn commit_revised(&self, revision: Option<Revision>) -> Result<Committed> {
-        guard::commit(self.id, revision, |revision| self.send_commit(revision))
+        let id = self.id;
+        let revision = guard().admit_commit(id, revision)?;
+        let result = self.send_commit(revision).map_err(|error| guard().explain_commit(id, error));
+        guard().handle_end(id);
+        result
     }
 
     fn send_commit(&self, revision: Option<Revision>) -> Result<Committed> {
@@ -386,7 +391,7 @@ impl Transaction {
     /// Ends the transaction and discards its writes. Views that are kept stay readable, with what
     /// they held. Aborting a transaction that has ended does nothing.
     pub fn abort(&self) -> Result<()> {
-        guard::forget(self.id);
+        guard().handle_end(self.id);
         let start = running_time();
         let Some(open) = self.end()? else { return Ok(()) };
         if !open.writes() {

@@ -222,7 +222,7 @@ impl Connection {
             let batch = batch.map(str::parse).transpose()?;
             let options = BeginOptions { at, timeout, batch, may_defer_lock };
             let txn = self.pool.begin(&ranges, options)?;
-            saltpan_client::team::admit_pinned_read(&self.pool, place, &ranges, &txn).map(|()| txn)
+            saltpan_team::admit_pinned_read(&self.pool, place, &ranges, &txn).map(|()| txn)
         };
         waiting(py, begin).map(Transaction::new)
     }

@@ -46,6 +46,7 @@ fn check_not_staged(name: &str) -> PyResult<()> {
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    saltpan_team::guard_process();
     saltpan_client::set_interrupt_check(call::interrupted);
     transaction::RangeArg::prepare(module.py())?;
     module.add("VERSION", env!("CARGO_PKG_VERSION"))?;

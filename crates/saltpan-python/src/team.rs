@@ -3,8 +3,8 @@
 use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::{PyOverflowError, PyValueError};
 use pyo3::prelude::*;
-use saltpan_client::team::{self, Element, Number, Reduction};
 use saltpan_client::{ArrayId, Version};
+use saltpan_team::{self as team, Element, Number, Reduction};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 
 use crate::call::{finishing, waiting};

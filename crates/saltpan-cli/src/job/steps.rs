@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, bail, ensure};
 use saltpan_client::Pool;
-use saltpan_client::team::record::{Phase, Plan, Record, Restart};
+use saltpan_team::record::{Phase, Plan, Record, Restart};
 use serde::Serialize;
 
 use crate::exit::JobFailed;

@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use saltpan_client::team::record::{Phase, Plan, Record, digest, folder_digest};
 use saltpan_client::{Error, ErrorKind, Pool, Reason, limit_restart_wait};
 use saltpan_proto::team::{TeamCall, TeamReply};
+use saltpan_team::record::{Phase, Plan, Record, digest, folder_digest};
 
 use super::CONTACT_LIMIT;
 use super::launch::Launch;

@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use saltpan_client::team::record::{Phase, Plan, Record, digest};
-use saltpan_client::team::{Complaint, Restarts, rank_variables};
+use saltpan_client::Complaint;
 use saltpan_client::{Pool, limit_restart_wait};
 use saltpan_proto::codec;
 use saltpan_proto::team::{Post, Report, TeamCall, TeamReply};
+use saltpan_team::record::{Phase, Plan, Record, digest};
+use saltpan_team::{Restarts, rank_variables};
 
 pub use super::decision::LOST_AFTER;
 use super::decision::{CRASHED_AFTER, Decider, Disruption, Heard, Limits, Status};

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use saltpan_client::team::record::{Phase, Plan};
 use saltpan_proto::NodeId;
 use saltpan_proto::team::{ABSENCE_LIMIT, Break, Report};
+use saltpan_team::record::{Phase, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::placement::place;

@@ -47,7 +47,7 @@ impl Launch {
     pub fn of_this_process(target: &Target, args: RunArgs) -> Result<Self> {
         let text = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
         let number = |name| text(name).and_then(|value| value.parse::<u32>().ok());
-        let step = saltpan_client::team::slurm_step()?.filter(|((_, tasks), _)| *tasks > 1);
+        let step = saltpan_team::slurm_step()?.filter(|((_, tasks), _)| *tasks > 1);
         let fresh = format!("{:016x}", rand::random::<u64>());
         let name = args.name.clone().or_else(|| text("SLURM_JOB_ID"));
         let name = name.unwrap_or_else(|| format!("run-{}", &fresh[..8]));

@@ -21,10 +21,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use rustix::process::Signal;
-use saltpan_client::team;
-use saltpan_client::team::record::{Phase, Plan, Record};
 use saltpan_proto::job::MAX_LABEL_CHARS;
 use saltpan_proto::team::MAX_RANKS;
+use saltpan_team as team;
+use saltpan_team::record::{Phase, Plan, Record};
 
 use self::agent::{Agent, Job};
 use self::launch::Launch;

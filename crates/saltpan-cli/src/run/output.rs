@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use saltpan_client::team::record::{Phase, Plan};
 use saltpan_proto::team::Verdict;
+use saltpan_team::record::{Phase, Plan};
 
 use crate::words::count;
 

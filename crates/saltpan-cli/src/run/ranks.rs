@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
-use saltpan_client::team::{Complaint, Complaints};
+use saltpan_client::{Complaint, Complaints};
 use saltpan_proto::team::{Break, Progress};
 use serde::{Deserialize, Serialize};
 

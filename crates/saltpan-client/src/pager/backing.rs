@@ -19,10 +19,10 @@ use super::event::Event;
 use super::origin::Origin;
 use super::overflow::Overflow;
 use crate::blank::Blank;
+use crate::complaints::Complaint;
 use crate::link::Link;
 use crate::memory::{Memory, Slot};
 use crate::remote::{Remote, RemoteRange};
-use crate::team::Complaint;
 use crate::trap::Span;
 use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::{

@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use saltpan_proto::PASSING_PREFIX;
 
-use crate::team::guard;
+use crate::guard;
 use crate::{CatalogChange, Error, ErrorKind, Listing, Pool, Result};
 
 /// One that is older was left by a program that died with its node.

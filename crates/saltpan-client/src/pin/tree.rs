@@ -11,8 +11,8 @@ use saltpan_proto::local::Call;
 
 use super::Pin;
 use super::passing::PassingSnapshot;
+use crate::guard::guard;
 use crate::remote::Remote;
-use crate::team::guard;
 use crate::{
     ArrayId, ArrayInfo, Error, ErrorKind, Listing, PinnedArray, Pool, Reach, Reason, Result,
     Version,
@@ -73,7 +73,7 @@ impl Pool {
                 Ok(None) => {}
                 // An array was replaced after the listing, and the hold had run out.
                 Err(late) if late.reason == Some(Reason::NotHeld) => {}
-                Err(error) => return Err(guard::report(error)),
+                Err(error) => return Err(guard().explain(error)),
             }
         }
         Err(Error::unavailable(format!(

@@ -8,7 +8,7 @@ const SEPARATE_LOOPS: usize = 32;
 
 /// For each loop, a digest of its place in the program, its length, and all loops before it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Trail {
+pub(crate) struct Trail {
     loops: u64,
     digests: Vec<u64>,
 }

@@ -11,12 +11,11 @@
 
 mod channel;
 mod checkpoint;
-mod complaints;
 mod environment;
 mod exit;
 mod fence;
 mod file_log;
-pub(crate) mod guard;
+mod guard;
 mod inputs;
 mod open_files;
 mod outputs;
@@ -25,45 +24,39 @@ mod pins;
 pub mod record;
 mod requeue;
 mod rules;
-mod seat;
 mod step_log;
 mod steps;
-mod table;
 mod targets;
 mod trail;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
-use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::team::Op;
 pub use saltpan_proto::team::{Element, Number, Reduction};
-use saltpan_proto::team::{Op, TeamCall, TeamReply};
 
 use self::channel::Channel;
 pub use self::checkpoint::{MAX_STATE_BYTES, State};
-pub use self::complaints::{Complaint, Complaints};
 use self::environment::Origin;
-pub(crate) use self::environment::label;
 pub use self::environment::{
     Restarts, asks_for_restarts, check_requeue, may_restart, passed_on, rank_variables, slurm_step,
 };
 pub use self::file_log::{FileEvent, follow_files, take_file_events};
 pub use self::guard::{
     admit_attribute_read, admit_key_read, admit_launch, admit_length_read, admit_pinned_read,
-    admit_read, begin_repeatable, end_repeatable, note_attribute_change, note_input,
+    admit_read, begin_repeatable, end_repeatable, guard_process, note_attribute_change, note_input,
     note_own_input, note_pin, watches_inputs,
 };
 pub use self::inputs::{Pinned, set_pinned};
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;
 pub use self::steps::{Step, Variables};
-use crate::per_process::PerProcess;
-use crate::wire::unpack;
-use crate::{Error, Pool, Result, lock};
+use saltpan_client::process::PerProcess;
+use saltpan_client::{Error, Pool, Result, lock};
 
 /// This process, as one of the ranks of a job.
 ///
 /// All ranks must make the same collective calls in the same order, each from one thread at a time.
-/// Once a rank or its node is gone, they fail with [`Reason::TeamBroken`](crate::Reason::TeamBroken).
+/// Once a rank or its node is gone, they fail with [`Reason::TeamBroken`](saltpan_client::Reason::TeamBroken).
 pub struct Team {
     rank: u32,
     size: u32,
@@ -75,6 +68,7 @@ impl Team {
     /// Joins the team that the environment names, or else makes a team of one. Later calls give the
     /// same. `pool` is the program's connection, if it has one; `saltpan run` chooses the node itself.
     pub fn join(pool: Option<&Pool>) -> Result<&'static Self> {
+        guard_process();
         static JOINED: PerProcess<Mutex<Option<&'static Team>>> = PerProcess::new();
         let mut joined = lock(JOINED.get(|_| true, Mutex::default));
         if let Some(team) = *joined {
@@ -206,12 +200,5 @@ impl Team {
             Err(TryLockError::Poisoned(calls)) => Ok(calls.into_inner()),
             Err(TryLockError::WouldBlock) => refuse("another thread is in a call of the team"),
         }
-    }
-}
-
-impl Pool {
-    /// A launcher's call to its node.
-    pub fn team_call(&self, call: TeamCall) -> Result<TeamReply> {
-        unpack!(self.call(Call::Team(call))?, Reply::Team(reply) => reply)
     }
 }

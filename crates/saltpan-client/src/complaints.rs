@@ -7,9 +7,9 @@ use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-use super::environment;
-use super::record::digest;
-use crate::{Error, ErrorKind};
+use twox_hash::XxHash3_128;
+
+use crate::{Error, ErrorKind, launcher};
 
 /// More than the kernel queues, so that only a stranger's flood is left unread.
 const MOST_AT_ONCE: usize = 1024;
@@ -33,7 +33,7 @@ impl Complaint {
 
     /// It does nothing in a process that has no launcher.
     pub(crate) fn make(self) {
-        let Some(secret) = environment::launcher() else { return };
+        let Some(secret) = launcher::secret() else { return };
         let _ = UnixDatagram::unbound().and_then(|socket| {
             socket.set_nonblocking(true)?;
             socket.send_to_addr(&self.datagram(&secret), &address(&secret)?)
@@ -47,7 +47,8 @@ impl Complaint {
 }
 
 fn address(secret: &str) -> io::Result<SocketAddr> {
-    SocketAddr::from_abstract_name(format!("saltpan-launcher-{}", digest([secret.into()])))
+    let digest = XxHash3_128::oneshot(secret.as_bytes()) as u64;
+    SocketAddr::from_abstract_name(format!("saltpan-launcher-{digest:016x}"))
 }
 
 /// The launcher's end, for the ranks of one attempt on one node.
@@ -67,7 +68,7 @@ impl Complaints {
 
     /// What the ranks need in their environment.
     pub fn variable(&self) -> (&'static str, &str) {
-        (environment::LAUNCHER, &self.secret)
+        (launcher::LAUNCHER, &self.secret)
     }
 
     /// The most telling of those that were made since the last call.

@@ -10,11 +10,13 @@ use saltpan_proto::team::{JOBS_PREFIX, Progress, TeamSpec};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use super::checkpoint::{self, Checkpoint};
 pub use super::fence::Fence;
-use super::guard::exempt;
-use super::step_log;
-use crate::{ArrayInfo, ArraySpec, Edit, Error, ErrorKind, NodeId, Pool, Result, Revision};
+use crate::checkpoint::{self, Checkpoint};
+use crate::step_log;
+use saltpan_client::guard::exempt;
+use saltpan_client::{
+    ArrayInfo, ArraySpec, Edit, Error, ErrorKind, NodeId, Pool, Result, Revision,
+};
 
 /// A user keeps this many records. Beyond that, the oldest go if they are finished or [`STALE_S`] old.
 const KEPT_RECORDS: usize = 256;
@@ -149,7 +151,7 @@ impl Record {
         names.filter_map(|name| Self::read_of(pool, uid, name).transpose()).collect()
     }
 
-    pub(super) fn parse_own(array: ArrayInfo) -> Result<Self> {
+    pub(crate) fn parse_own(array: ArrayInfo) -> Result<Self> {
         Self::parse(array, own_uid())
     }
 
@@ -191,7 +193,7 @@ impl Record {
         &self.array.spec.name
     }
 
-    pub(super) fn name(&self) -> &str {
+    pub(crate) fn name(&self) -> &str {
         name_of(self.path())
     }
 
@@ -252,6 +254,6 @@ fn json(plan: &Plan) -> String {
     serde_json::to_string(plan).expect("a plan is plain data")
 }
 
-pub(super) fn own_uid() -> u32 {
+pub(crate) fn own_uid() -> u32 {
     rustix::process::geteuid().as_raw()
 }

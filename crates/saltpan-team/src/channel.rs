@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::team::{
-    Break, Limits, Note, Op, Part, Partial, RoundResult, TeamCall, TeamReply, TeamSpec,
+    Break, Limits, Note, Op, Part, Partial, RoundResult, TeamCall, TeamSpec,
 };
 
-use super::seat::Seat;
-use super::table::Table;
-use crate::wire::unpack;
-use crate::{Error, Pool, Reason, Result};
+use saltpan_client::rank::Seat;
+use saltpan_client::rank::Table;
+use saltpan_client::{Error, Pool, Reason, Result};
 
 /// A rank waits at the table for so long, and then asks its node, which also knows if the team breaks.
 const TABLE_WAIT: Duration = Duration::from_millis(100);
@@ -23,7 +22,7 @@ enum Standing {
     Left(Error),
 }
 
-pub(super) struct Channel {
+pub(crate) struct Channel {
     pub rank: u32,
     pub size: u32,
     /// Whether some rank's node was being drained in the last round.
@@ -165,7 +164,7 @@ impl Channel {
 
     fn round(&mut self, op: Op, bytes: &[u8], has_more: bool) -> Result<RoundResult> {
         let (seat, number) = (self.standing.seat()?, self.next_round);
-        let ask = |part| unpack!(seat.call(&TeamCall::Round { number, part })?, TeamReply::Round(result) => result);
+        let ask = |part| seat.round(number, part);
         let Some(table) = &mut self.table else {
             let own = Partial::of_rank(self.rank, op, bytes.to_vec().into(), has_more);
             return ask(Part::OfNode(own));

@@ -8,14 +8,14 @@ use std::os::unix::ffi::OsStringExt;
 
 use saltpan_proto::team::Break;
 
-use super::environment;
-use super::record::{Fence, Phase, Plan, Record, digest, folder_digest, own_uid};
-use crate::{Error, ErrorKind, Pool, Reason, Result};
+use crate::environment;
+use crate::record::{Fence, Phase, Plan, Record, digest, folder_digest, own_uid};
+use saltpan_client::{Error, ErrorKind, Pool, Reason, Result};
 
 const ADVICE: &str = "give each run of the script its own name in SALTPAN_JOB";
 
 /// This process's run.
-pub(super) struct Run<'a> {
+pub(crate) struct Run<'a> {
     pool: &'a Pool,
     job: &'a str,
     /// How the names of its command's records begin.
@@ -28,10 +28,10 @@ pub(super) struct Run<'a> {
 impl<'a> Run<'a> {
     pub fn of_this_process(pool: &'a Pool, job: &'a str, ranks: u32) -> Result<Self> {
         let line = std::fs::read("/proc/self/cmdline")
-            .map_err(|error| crate::system_error("read the command line", error))?;
+            .map_err(|error| saltpan_client::system_error("read the command line", error))?;
         let line = std::ffi::OsString::from_vec(line);
         let folder = std::env::current_dir().unwrap_or_default();
-        let label = environment::label().unwrap_or_default();
+        let label = saltpan_client::launcher::label().unwrap_or_default();
         let whole = [line.clone(), folder.into(), label.clone().into(), ranks.to_string().into()];
         let (requeues, is_count_sure) = environment::requeues(job)?;
         let plan = Plan {

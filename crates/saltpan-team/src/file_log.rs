@@ -24,9 +24,10 @@ use saltpan_proto::preload::{
     FILE_LOG_VARIABLE, FileUse, Shown, allocation, inherited_file_log, is_of_the_system,
 };
 
-use super::{environment, outputs};
-use crate::per_process::PerProcess;
-use crate::{interposer, lock};
+use crate::{environment, outputs};
+use saltpan_client::lock;
+use saltpan_client::process::PerProcess;
+use saltpan_client::process::start_file_log;
 
 /// With a process's id after them, the records that mark its repeatable blocks.
 const ENTERS: u8 = b'(';
@@ -37,9 +38,9 @@ const LOWEST_NUMBER: RawFd = 100;
 
 /// A file's size, and when it was last written, in nanoseconds since 1970.
 pub type Signature = (u64, i64);
-pub(super) const MISSING: Signature = (0, 0);
+pub(crate) const MISSING: Signature = (0, 0);
 
-pub(super) fn signature(path: &Path) -> Signature {
+pub(crate) fn signature(path: &Path) -> Signature {
     let found = std::fs::metadata(path).ok().filter(std::fs::Metadata::is_file);
     let time_ns = |it: &std::fs::Metadata| it.mtime().saturating_mul(1_000_000_000);
     found.map_or(MISSING, |it| (it.len(), time_ns(&it).saturating_add(it.mtime_nsec())))
@@ -133,7 +134,7 @@ impl Log {
 /// loaded. Call it before the program has threads or children.
 pub fn follow_files() {
     if log().is_some() {
-        interposer::interface().inspect(|it| (it.start_file_log)());
+        start_file_log();
     }
 }
 
@@ -147,12 +148,12 @@ fn log() -> Option<Log> {
     local.log
 }
 
-pub(super) fn shown() -> Option<&'static Shown> {
+pub(crate) fn shown() -> Option<&'static Shown> {
     log().map(|it| it.shown)
 }
 
 /// This process has joined a team. If another has done so before it, it gets a log of its own.
-pub(super) fn claim() {
+pub(crate) fn claim() {
     let take = |it: &Shown| it.pid.compare_exchange(0, std::process::id(), SeqCst, SeqCst).is_ok();
     if shown().is_some_and(|it| !take(it)) {
         local().log = Log::make().filter(|it| take(it.shown));
@@ -161,7 +162,7 @@ pub(super) fn claim() {
 }
 
 /// The job has skipped all its committed steps, if it has any.
-pub(super) fn end_replay() {
+pub(crate) fn end_replay() {
     shown().inspect(|it| it.replays_since_ns.store(0, SeqCst));
 }
 
@@ -172,7 +173,7 @@ pub fn take_file_events() -> Vec<FileEvent> {
     local().untaken.replace(Vec::new()).unwrap_or_default()
 }
 
-pub(super) fn mark_repeatable(is_entering: bool) {
+pub(crate) fn mark_repeatable(is_entering: bool) {
     if let Some((shown, (file, _))) = log().and_then(|it| Some((it.shown, it.file()?))) {
         let change = |open: u32| open.checked_add_signed(if is_entering { 1 } else { -1 });
         let _ = shown.open_blocks.fetch_update(SeqCst, SeqCst, change);
@@ -182,7 +183,7 @@ pub(super) fn mark_repeatable(is_entering: bool) {
 }
 
 /// Hands the new records to [`outputs`], and keeps them for the binding.
-pub(super) fn catch_up() {
+pub(crate) fn catch_up() {
     let mut local = local();
     let start = local.read_bytes.max(PAGE_BYTES);
     let own = local.log.filter(|it| it.shown.pid.load(SeqCst) == std::process::id());

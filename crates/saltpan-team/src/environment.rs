@@ -6,14 +6,13 @@ use std::os::fd::BorrowedFd;
 use std::process::{Command, Stdio};
 use std::str::FromStr;
 
+use saltpan_client::launcher::{is_inherited, label, text};
 use saltpan_proto::preload::{REPEATABLE_VARIABLE, allocation};
 use saltpan_proto::team::TeamSpec;
 
-use super::fence::Fence;
-use crate::{ArrayId, Error, PoolId, Reason, Result, Version, trust};
+use crate::fence::Fence;
+use saltpan_client::{ArrayId, Error, PoolId, Reason, Result, Version};
 
-/// Has the secret by which a rank's [complaints](super::complaints) reach its launcher.
-pub(super) const LAUNCHER: &str = "SALTPAN_LAUNCHER";
 /// The user sets it to `1`. A job's own processes have `in:ALLOCATION`, which a job that they submit ignores.
 const RESTARTABLE: &str = "SALTPAN_RESTARTABLE";
 const RESTART_EVERY: &str = "SALTPAN_RESTART_EVERY";
@@ -23,7 +22,7 @@ const FIRST_SPECIAL_STEP: u32 = 0xffff_fff0;
 
 /// Where a job's progress is kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Keeping {
+pub(crate) enum Keeping {
     /// Nowhere, since no launcher and no Slurm job gives it a name.
     Nowhere,
     /// In the record that `saltpan run` has claimed, for the team with this key.
@@ -38,7 +37,7 @@ impl Keeping {
     }
 }
 
-pub(super) struct Origin {
+pub(crate) struct Origin {
     pub rank: u32,
     pub team: TeamSpec,
     pub keeping: Keeping,
@@ -73,24 +72,9 @@ pub fn rank_variables(
     ]
 }
 
-/// Whether a rank's variables have come from a job that submitted this one.
-fn is_inherited() -> bool {
-    text("SALTPAN_ALLOCATION").is_some_and(|then| ![&then, "none"].contains(&&*allocation()))
-}
-
-/// The name that `saltpan run`, or else the user, has given this run.
-pub(crate) fn label() -> Option<String> {
-    // A launcher's team is named after its job.
-    let is_submitters = |label: &String| {
-        is_inherited()
-            && text("SALTPAN_TEAM").is_some_and(|it| it.starts_with(&format!("{label}/")))
-    };
-    text("SALTPAN_JOB").filter(|label| !is_submitters(label))
-}
-
 /// How often Slurm has requeued a job, and whether that is sure. Slurm sets its variable at a requeue
 /// and never clears it, so only a count of zero can be believed without asking.
-pub(super) fn requeues(job: &str) -> Result<(u32, bool)> {
+pub(crate) fn requeues(job: &str) -> Result<(u32, bool)> {
     let ask = || {
         let mut scontrol = Command::new("scontrol");
         scontrol.args(["--oneliner", "show", "job", job]).stdin(Stdio::null());
@@ -109,7 +93,7 @@ fn restarts_shown(shown: &str, job: &str) -> Option<u32> {
 }
 
 /// That of a process under `saltpan run`, whether or not it has joined the team.
-pub(super) fn fence() -> Option<Fence> {
+pub(crate) fn fence() -> Option<Fence> {
     let numbers: Option<Vec<u64>> = text("SALTPAN_FENCE")
         .filter(|_| !is_inherited())?
         .split(':')
@@ -118,11 +102,6 @@ pub(super) fn fence() -> Option<Fence> {
     let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
     let (pool, record, version) = (PoolId(pool), ArrayId(record), Version(version));
     Some(Fence { pool, record, version, is_restart: is_restart != 0 })
-}
-
-/// The value of [`LAUNCHER`], in a process under `saltpan run`.
-pub(super) fn launcher() -> Option<String> {
-    text(LAUNCHER).filter(|_| !is_inherited())
 }
 
 fn restartable_here() -> String {
@@ -149,17 +128,17 @@ pub fn may_restart() -> bool {
 }
 
 /// False in a job's first run, unless that has inherited a count of requeues.
-pub(super) fn may_be_rerun() -> bool {
+pub(crate) fn may_be_rerun() -> bool {
     let requeues = || number("SLURM_RESTART_COUNT").ok().flatten().unwrap_or(0_u32);
     fence().map_or_else(|| requeues() > 0, |it| it.is_restart)
 }
 
 /// Keeps a restartable job's flag from the jobs that it submits.
-pub(super) fn bind_to_allocation() {
+pub(crate) fn bind_to_allocation() {
     pass_on(RESTARTABLE, &restartable_here());
 }
 
-pub(super) fn pass_on(name: &str, value: &str) {
+pub(crate) fn pass_on(name: &str, value: &str) {
     if text(name).is_none_or(|it| it != value) {
         // SAFETY: a variable is added only as the library is loaded. Replacing one later does not move
         // the environment under other threads.
@@ -174,12 +153,12 @@ pub fn passed_on() -> Vec<(&'static str, String)> {
 }
 
 /// Whether the user has said that all that this process does may be repeated.
-pub(super) fn is_repeatable() -> bool {
+pub(crate) fn is_repeatable() -> bool {
     text(REPEATABLE_VARIABLE).is_some_and(|it| it == "1")
 }
 
 /// After how many steps the launcher restarts the ranks, as a test.
-pub(super) fn restart_every() -> Option<u64> {
+pub(crate) fn restart_every() -> Option<u64> {
     fence().and(number(RESTART_EVERY).ok()?).filter(|&steps| steps > 0)
 }
 
@@ -193,7 +172,7 @@ pub fn check_requeue() -> Result<()> {
     }
 }
 
-pub(super) fn check_first_run(job: &str) -> Result<()> {
+pub(crate) fn check_first_run(job: &str) -> Result<()> {
     let problem = match requeues(job)? {
         (0, _) => return Ok(()),
         (_, true) => "Slurm has requeued this job",
@@ -292,10 +271,6 @@ fn proxy_key(has_all_ranks: bool) -> Option<String> {
 fn place(rank: &str, size: &str) -> Result<(u32, u32)> {
     let found = number(rank)?.zip(number(size)?).filter(|(rank, size)| rank < size);
     found.ok_or_else(|| Error::bad_value(format!("{rank} must be set, and be less than {size}")))
-}
-
-fn text(name: &str) -> Option<String> {
-    trust::variable(name).map(|value| value.to_string_lossy().into())
 }
 
 fn number<T: FromStr>(name: &str) -> Result<Option<T>> {

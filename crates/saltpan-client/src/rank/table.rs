@@ -42,7 +42,8 @@ impl Serialize for Borrowed<'_> {
     }
 }
 
-pub(super) struct Table {
+/// The memory that a node's ranks share for their rounds.
+pub struct Table {
     memory: Mapping,
     /// This rank's cell. The one after the last rank's is the result's.
     own: usize,

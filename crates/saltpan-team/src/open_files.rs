@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 /// A descriptor through which a named, regular file can be written.
-pub(super) struct Descriptor {
+pub(crate) struct Descriptor {
     pub number: i32,
     /// It has no symbolic link in it.
     pub path: PathBuf,
@@ -20,7 +20,7 @@ fn is_named_file(path: &Path) -> bool {
     path.metadata().is_ok_and(|it| it.is_file() && it.nlink() > 0)
 }
 
-pub(super) fn descriptors(pid: u32) -> impl Iterator<Item = Descriptor> {
+pub(crate) fn descriptors(pid: u32) -> impl Iterator<Item = Descriptor> {
     entries(format!("/proc/{pid}/fd")).filter_map(|link| {
         // The link's own mode says how the file was opened.
         let writes = link.symlink_metadata().ok()?.mode() & libc::S_IWUSR != 0;
@@ -31,7 +31,7 @@ pub(super) fn descriptors(pid: u32) -> impl Iterator<Item = Descriptor> {
 }
 
 /// The files of shared, writable mappings, which need no descriptor.
-pub(super) fn mappings(pid: u32) -> Vec<PathBuf> {
+pub(crate) fn mappings(pid: u32) -> Vec<PathBuf> {
     let maps = std::fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
     let file = |line: &[u8]| {
         line.split(|&byte| byte == b' ').nth(1).filter(|it| matches!(it, [_, b'w', _, b's']))?;
@@ -42,7 +42,7 @@ pub(super) fn mappings(pid: u32) -> Vec<PathBuf> {
 }
 
 /// A process and its descendants.
-pub(super) fn family(pid: u32) -> Vec<u32> {
+pub(crate) fn family(pid: u32) -> Vec<u32> {
     let mut all = vec![pid];
     for task in entries(format!("/proc/{pid}/task")) {
         let children = std::fs::read_to_string(task.join("children")).unwrap_or_default();

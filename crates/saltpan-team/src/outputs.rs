@@ -16,10 +16,10 @@ use std::sync::{Mutex, MutexGuard};
 use saltpan_proto::preload::{FileUse, is_of_the_system};
 use serde::{Deserialize, Serialize};
 
-use super::file_log::{self, FileEvent, MISSING, Signature, signature};
-use super::open_files::{descriptors, family, mappings};
-use crate::lock;
-use crate::per_process::PerProcess;
+use crate::file_log::{self, FileEvent, MISSING, Signature, signature};
+use crate::open_files::{descriptors, family, mappings};
+use saltpan_client::lock;
+use saltpan_client::process::PerProcess;
 
 /// A rank commits the sizes of this many files: those that its steps have written last.
 const MAX_OUTPUTS: usize = 128;
@@ -35,7 +35,7 @@ struct Output {
 
 /// What the checkpoint keeps for each rank.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Outputs(BTreeMap<OsString, Output>);
+pub(crate) struct Outputs(BTreeMap<OsString, Output>);
 
 /// All its paths are free of symbolic links.
 #[derive(Default)]
@@ -101,7 +101,7 @@ fn covers(all: &BTreeSet<PathBuf>, path: &Path) -> bool {
 }
 
 /// Call it as early in the process as can be.
-pub(super) fn note_inherited() {
+pub(crate) fn note_inherited() {
     // SAFETY: the call only reads a descriptor's flags.
     let outlives_exec = |number| unsafe { libc::fcntl(number, libc::F_GETFD) } == 0;
     let mut local = local();
@@ -110,16 +110,16 @@ pub(super) fn note_inherited() {
     }
 }
 
-pub(super) fn restore(committed: Outputs) {
+pub(crate) fn restore(committed: Outputs) {
     local().outputs = committed;
 }
 
 /// What to commit.
-pub(super) fn recorded() -> Outputs {
+pub(crate) fn recorded() -> Outputs {
     local().outputs.clone()
 }
 
-pub(super) fn note(event: &FileEvent) {
+pub(crate) fn note(event: &FileEvent) {
     if event.kind == FileUse::Read {
         return;
     }
@@ -145,7 +145,7 @@ pub(super) fn note(event: &FileEvent) {
 }
 
 /// The code outside the steps has reached a loop, or its first step. Fails with why it may not go on.
-pub(super) fn check_outside() -> Result<(), String> {
+pub(crate) fn check_outside() -> Result<(), String> {
     let local = &mut *caught_up();
     for (path, (before, clears)) in std::mem::take(&mut local.outside) {
         if signature(&path) != before || clears && before != MISSING {
@@ -159,7 +159,7 @@ pub(super) fn check_outside() -> Result<(), String> {
 
 /// A restart has skipped all that is committed. Fails if a file lacks that, and otherwise gives a warning
 /// if one has more.
-pub(super) fn resume() -> Result<Option<String>, String> {
+pub(crate) fn resume() -> Result<Option<String>, String> {
     let Local { outputs, excused, lacking, .. } = &mut *caught_up();
     outputs.0.retain(|path, _| !covers(excused, path.as_ref()));
     let mut warning = None;
@@ -179,14 +179,14 @@ pub(super) fn resume() -> Result<Option<String>, String> {
     Ok(warning)
 }
 
-pub(super) fn set_in_step(is_in_step: bool) {
+pub(crate) fn set_in_step(is_in_step: bool) {
     let local = &mut *local();
     local.is_in_step = is_in_step;
     local.written.clear();
 }
 
 /// Takes in the files of a step that is about to commit. Fails with why it must not.
-pub(super) fn end_step() -> Result<(), String> {
+pub(crate) fn end_step() -> Result<(), String> {
     let local = &mut *caught_up();
     local.check_closed(!local.written.is_empty())?;
     local.lacking.keys().next().map_or(Ok(()), |path| Err(lost(path)))?;
@@ -222,7 +222,7 @@ fn sync(path: &Path) -> Result<(), String> {
 }
 
 /// Why the process must not end with success: an output is lacking, and no step has explained that.
-pub(super) fn unexplained() -> Option<String> {
+pub(crate) fn unexplained() -> Option<String> {
     local().lacking.keys().next().map(|path| lost(path))
 }
 

@@ -12,13 +12,13 @@ use saltpan_proto::codec;
 use saltpan_proto::team::Progress;
 use serde::de::DeserializeOwned;
 
-use super::inputs::{Details, Inputs, Opening};
-use super::outputs::Outputs;
-use super::overtaking::PastReads;
-use super::pins::Changes;
-use super::targets::Targets;
-use super::trail::Trail;
-use crate::{
+use crate::inputs::{Details, Inputs, Opening};
+use crate::outputs::Outputs;
+use crate::overtaking::PastReads;
+use crate::pins::Changes;
+use crate::targets::Targets;
+use crate::trail::Trail;
+use saltpan_client::{
     ArrayId, Axis, BeginOptions, Declared, Error, Hints, Index, Intent, Pool, Result, Transaction,
     TxnId, Version,
 };
@@ -27,11 +27,11 @@ use crate::{
 pub type State = BTreeMap<String, Vec<u8>>;
 
 /// What the library itself keeps in a rank's state, under a key that no program can give.
-pub(super) type Notes = (Details, Outputs);
+pub(crate) type Notes = (Details, Outputs);
 const NOTES_KEY: &str = "\0notes";
 
 /// A rank's part of a checkpoint.
-pub(super) fn encode_state(
+pub(crate) fn encode_state(
     state: &State,
     trail: &Trail,
     inputs: &Inputs,
@@ -47,19 +47,19 @@ pub const MAX_STATE_BYTES: usize = 1 << 20;
 const HEAD_BYTES: u64 = 24;
 const ENTRY_BYTES: u64 = 16;
 const OPENING_BYTES: u64 = 128 << 10;
-pub(super) const LOG_BYTES: u64 = 1 << 30;
+pub(crate) const LOG_BYTES: u64 = 1 << 30;
 
-pub(super) fn log_start(ranks: u32) -> u64 {
+pub(crate) fn log_start(ranks: u32) -> u64 {
     HEAD_BYTES + (u64::from(ranks) + 1) * (ENTRY_BYTES + MAX_STATE_BYTES as u64)
 }
 
 /// The size of the array. Only what is written takes room.
-pub(super) fn capacity_bytes(ranks: u32) -> u64 {
+pub(crate) fn capacity_bytes(ranks: u32) -> u64 {
     log_start(ranks) + LOG_BYTES + OPENING_BYTES
 }
 
 /// Adds a checkpoint to a step's batch, given each rank's encoded state.
-pub(super) fn stage(
+pub(crate) fn stage(
     pool: &Pool,
     (array, batch): (ArrayId, TxnId),
     progress: Progress,
@@ -80,7 +80,7 @@ pub(super) fn stage(
 }
 
 /// Adds the opening of a loop to a batch.
-pub(super) fn stage_opening(
+pub(crate) fn stage_opening(
     pool: &Pool,
     target: (ArrayId, TxnId),
     opening: &Opening,
@@ -90,7 +90,7 @@ pub(super) fn stage_opening(
     write(pool, target, -(OPENING_BYTES as i64), &bytes)
 }
 
-pub(super) fn write(
+pub(crate) fn write(
     pool: &Pool,
     (array, batch): (ArrayId, TxnId),
     start: i64,
@@ -105,7 +105,7 @@ pub(super) fn write(
 }
 
 /// The newest checkpoint, open for reading.
-pub(super) struct Checkpoint(Transaction);
+pub(crate) struct Checkpoint(Transaction);
 
 impl Checkpoint {
     pub fn open(pool: &Pool, array: ArrayId) -> Result<Self> {

@@ -17,9 +17,9 @@ use saltpan_proto::local::BlockGrid;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use super::pins;
-use crate::per_process::PerProcess;
-use crate::{ArrayId, Index, Pool, Reason, Result, Transaction, Version, lock};
+use crate::pins;
+use saltpan_client::process::PerProcess;
+use saltpan_client::{ArrayId, Index, Pool, Reason, Result, Transaction, Version, lock};
 
 /// So many inputs are kept one by one. The others share a digest.
 const MAX_LISTED: usize = 256;
@@ -47,7 +47,7 @@ struct Seen {
 
 /// What the checkpoint keeps for each rank.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Inputs {
+pub(crate) struct Inputs {
     listed: BTreeMap<u64, Seen>,
     /// The first stretch that has others, the sum of their digests, and their oldest version.
     rest: Option<(u64, Seen)>,
@@ -65,7 +65,7 @@ pub struct Pinned {
 
 /// In the order of [`Pinned::aspects`].
 #[derive(Clone, Copy)]
-pub(super) enum Aspect {
+pub(crate) enum Aspect {
     Id,
     Length,
     Attributes,
@@ -77,7 +77,7 @@ type Descriptions = BTreeMap<Option<u32>, [u32; 4]>;
 
 /// What the checkpoint keeps for each rank, beside its [`Inputs`].
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Details {
+pub(crate) struct Details {
     /// Inputs that are not listed. Unless this is empty or full, it has them all.
     brief: BTreeMap<u64, u32>,
     /// As the first attempt had them. No step may have used them yet.
@@ -86,7 +86,7 @@ pub(super) struct Details {
 
 /// What the record keeps of all ranks, from before the first step of the latest loop.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Opening {
+pub(crate) struct Opening {
     /// The attributes that the stretch before that loop has read, with their values.
     attributes: BTreeMap<u64, u64>,
     /// What the job changes outside its steps, with the first stretch that does. The program has
@@ -160,7 +160,7 @@ fn local() -> MutexGuard<'static, Local> {
     lock(LOCAL.get(|_| true, Mutex::default))
 }
 
-pub(super) fn digest(value: &impl Serialize) -> u64 {
+pub(crate) fn digest(value: &impl Serialize) -> u64 {
     XxHash3_128::oneshot(&codec::encode(value)) as u64
 }
 
@@ -172,14 +172,14 @@ fn advice(what: &str) -> String {
     )
 }
 
-pub(super) fn restore(inputs: Inputs, details: Details, opening: Opening) {
+pub(crate) fn restore(inputs: Inputs, details: Details, opening: Opening) {
     let mut local = local();
     local.has_all_apart = inputs.rest.is_none() || (1..MAX_BRIEF).contains(&details.brief.len());
     (local.inputs, local.details, local.opening) = (inputs, details, opening);
 }
 
 /// What to commit.
-pub(super) fn recorded() -> (Inputs, Details) {
+pub(crate) fn recorded() -> (Inputs, Details) {
     let local = local();
     (local.inputs.clone(), local.details.clone())
 }
@@ -190,29 +190,29 @@ pub fn set_pinned(all: Vec<Pinned>) {
 }
 
 /// Stands for a change to any attribute of an array or a group.
-pub(super) fn any_attribute_of(name: &str) -> u64 {
+pub(crate) fn any_attribute_of(name: &str) -> u64 {
     digest(&("attributes", name))
 }
 
 /// The job makes a change outside its steps: to an array, given its id, or to a value.
-pub(super) fn note_own_change(change: u64, stretch: u64) {
+pub(crate) fn note_own_change(change: u64, stretch: u64) {
     add(&mut local().unreported.changes, change, stretch);
 }
 
 /// A value is read outside the steps. The last read counts, as a program may wait for an input.
-pub(super) fn note_value(what: String, digest: u64, change: u64) {
+pub(crate) fn note_value(what: String, digest: u64, change: u64) {
     let seen = Seen { digest, ..Seen::default() };
     local().pending.insert(what, Input { seen, change, ..Input::default() });
 }
 
 /// Likewise. `value` stands for the attribute with its value.
-pub(super) fn note_attribute(what: String, value: u64) {
+pub(crate) fn note_attribute(what: String, value: u64) {
     let (seen, is_attribute) = (Seen { digest: value, ..Seen::default() }, true);
     local().pending.insert(what, Input { seen, change: value, is_attribute, ..Input::default() });
 }
 
 /// A snapshot is taken outside the steps.
-pub(super) fn note_pin(version: Version) {
+pub(crate) fn note_pin(version: Version) {
     note_version(ANY_SNAPSHOT, version);
 }
 
@@ -221,7 +221,7 @@ fn note_version(what: &str, version: Version) {
 }
 
 /// A range of a transaction is read outside the steps.
-pub(super) fn note_range(txn: &Transaction, position: usize, index: &Index) {
+pub(crate) fn note_range(txn: &Transaction, position: usize, index: &Index) {
     note_version(ANY_ARRAY, txn.version());
     let (what, first) = Input::of_array(txn, position);
     let len = BlockGrid::of(&txn.ranges()[position].selection).len;
@@ -246,7 +246,7 @@ pub(super) fn note_range(txn: &Transaction, position: usize, index: &Index) {
 }
 
 /// A range is read through a snapshot of an earlier stretch.
-pub(super) fn check_range(
+pub(crate) fn check_range(
     pool: &Pool,
     stretch: u64,
     (txn, position): (&Transaction, usize),
@@ -270,7 +270,7 @@ pub(super) fn check_range(
 }
 
 /// A value is read through such a snapshot.
-pub(super) fn check_value(
+pub(crate) fn check_value(
     stretch: u64,
     of: (&str, Aspect),
     what: &str,
@@ -289,7 +289,7 @@ pub(super) fn check_value(
 }
 
 /// The program has reached the loop after a stretch. If it `is_repeated`, gives why the job may not go on.
-pub(super) fn end_stretch(
+pub(crate) fn end_stretch(
     pool: &Pool,
     stretch: u64,
     (is_repeated, is_behind): (bool, bool),

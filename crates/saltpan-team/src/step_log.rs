@@ -1,16 +1,16 @@
 //! The lines that a job's steps have logged. They lie in its record, after the checkpoint, and are
 //! committed with their step: a little-endian `u64` that has their length, and then the text.
 
-use super::checkpoint::{self, Checkpoint, LOG_BYTES};
-use crate::{ArrayId, Error, Pool, Result, TxnId};
+use crate::checkpoint::{self, Checkpoint, LOG_BYTES};
+use saltpan_client::{ArrayId, Error, Pool, Result, TxnId};
 
 /// The most that one rank may log in one step.
-pub(super) const MAX_STEP_BYTES: usize = 1 << 20;
+pub(crate) const MAX_STEP_BYTES: usize = 1 << 20;
 const LENGTH_BYTES: u64 = 8;
 const PIECE_BYTES: u64 = 1 << 20;
 
 /// How many bytes are committed. A record of release 0.3 has no room for any.
-pub(super) fn length(checkpoint: &Checkpoint, ranks: u32) -> Result<u64> {
+pub(crate) fn length(checkpoint: &Checkpoint, ranks: u32) -> Result<u64> {
     let start = checkpoint::log_start(ranks);
     if checkpoint.capacity_bytes() <= start {
         return Ok(0);
@@ -19,7 +19,7 @@ pub(super) fn length(checkpoint: &Checkpoint, ranks: u32) -> Result<u64> {
 }
 
 /// Adds text to a step's batch, after the `before` bytes that are committed.
-pub(super) fn stage(
+pub(crate) fn stage(
     pool: &Pool,
     target: (ArrayId, TxnId),
     (ranks, before): (u32, u64),
@@ -37,7 +37,7 @@ pub(super) fn stage(
 }
 
 /// The committed text, in pieces that may end inside a character.
-pub(super) fn read(
+pub(crate) fn read(
     checkpoint: Checkpoint,
     ranks: u32,
 ) -> Result<impl Iterator<Item = Result<Vec<u8>>>> {

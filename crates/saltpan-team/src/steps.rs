@@ -9,17 +9,17 @@ use saltpan_proto::codec;
 use saltpan_proto::team::{ABSENCE_LIMIT, Announcement, Break, Note, Op, Progress, Verdict};
 use serde::{Deserialize, Serialize};
 
-use super::channel::Channel;
-use super::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
-use super::environment::{self, Keeping};
-use super::inputs::{self, Inputs, Opening};
-use super::overtaking::{self, Report, Watch};
-use super::record::{Fence, Phase, Record};
-use super::requeue::Run;
-use super::trail::Trail;
-use super::{exit, file_log, guard, outputs, step_log};
-use crate::interrupt::WaitLimit;
-use crate::{
+use crate::channel::Channel;
+use crate::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
+use crate::environment::{self, Keeping};
+use crate::inputs::{self, Inputs, Opening};
+use crate::overtaking::{self, Report, Watch};
+use crate::record::{Fence, Phase, Record};
+use crate::requeue::Run;
+use crate::trail::Trail;
+use crate::{exit, file_log, guard, outputs, step_log};
+use saltpan_client::process::WaitLimit;
+use saltpan_client::{
     Error, ErrorKind, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId,
     Version,
 };
@@ -82,7 +82,7 @@ struct Vote {
     opening: Opening,
 }
 
-pub(super) struct Steps {
+pub(crate) struct Steps {
     pub state: State,
     pub variables: Variables,
     committed_state: State,
@@ -178,7 +178,7 @@ impl Steps {
     /// The checkpoint alone says where the job starts, and only while the fence holds.
     fn open_record(&mut self, channel: &mut Channel, mut fence: Fence) -> Result<()> {
         let pool = channel.pool()?;
-        let checkpoint = guard::exempt(|| Checkpoint::open(&pool, fence.record))?;
+        let checkpoint = saltpan_client::guard::exempt(|| Checkpoint::open(&pool, fence.record))?;
         let progress = checkpoint.progress()?;
         fence.is_restart |= progress.total_steps > 0;
         guard::set_fence(fence);
@@ -242,7 +242,7 @@ impl Steps {
         if rank > 0 {
             self.warning = Some(problem.into());
         } else if self.warned.len() < MAX_WARNINGS && self.warned.insert(problem.into()) {
-            crate::background::warn(problem);
+            saltpan_client::process::warn(problem);
         }
     }
 
@@ -380,9 +380,9 @@ impl Steps {
         let wait = channel.seat().map(|_| ABSENCE_LIMIT);
         let decide = || {
             let votes = Result::<Vec<_>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
-            let usual = crate::limit_restart_wait(wait);
-            let verdict = guard::exempt(|| self.decide(&pool, &votes, must_leave));
-            crate::limit_restart_wait(usual);
+            let usual = saltpan_client::limit_restart_wait(wait);
+            let verdict = saltpan_client::guard::exempt(|| self.decide(&pool, &votes, must_leave));
+            saltpan_client::limit_restart_wait(usual);
             verdict.map_err(guard::explain)
         };
         let verdict = from_rank_0(channel, Op::Announce, decide).inspect_err(|_| {

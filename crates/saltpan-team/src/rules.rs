@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64};
 use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 
-use super::environment;
+use crate::environment;
 
 /// Its number must change with the layout of [`Rules`].
 const PAGE_NAME: &str = "saltpan-job-rules-2";
@@ -17,7 +17,7 @@ const PAGE_NAME: &str = "saltpan-job-rules-2";
 /// All zeros is a process that has done nothing yet.
 #[derive(Default)]
 #[repr(C)]
-pub(super) struct Rules {
+pub(crate) struct Rules {
     /// A digest of the open step's batch.
     pub step: AtomicU64,
     /// The process that has joined the team. A forked child has not.
@@ -29,7 +29,7 @@ pub(super) struct Rules {
     pub has_changed_outside: AtomicBool,
 }
 
-pub(super) fn rules() -> &'static Rules {
+pub(crate) fn rules() -> &'static Rules {
     static RULES: AtomicPtr<Rules> = AtomicPtr::new(std::ptr::null_mut());
     if RULES.load(SeqCst).is_null() {
         let shared = environment::may_restart().then(|| find_page().or_else(make_page)).flatten();

@@ -7,10 +7,12 @@ use std::sync::{Arc, Mutex, Weak, mpsc};
 use std::time::Duration;
 
 use saltpan_proto::local::{Call, Reply};
-use saltpan_proto::team::{ABSENCE_LIMIT, Break, Limits, Note, TeamCall, TeamReply, TeamSpec};
+use saltpan_proto::team::{
+    ABSENCE_LIMIT, Break, Limits, Note, Part, RoundResult, TeamCall, TeamReply, TeamSpec,
+};
 
-use super::complaints::Complaint;
 use super::table::Table;
+use crate::complaints::Complaint;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Renewable;
 use crate::session::Session;
@@ -22,7 +24,8 @@ const PING_AFTER: Duration = Duration::from_secs(2);
 /// A node that has said nothing for this long is frozen.
 const SILENCE_LIMIT: Duration = Duration::from_secs(10);
 
-pub(super) struct Seat {
+/// A rank's connection to its team.
+pub struct Seat {
     pool: Pool,
     team: TeamSpec,
     rank: u32,
@@ -66,6 +69,11 @@ impl Seat {
         let formed = unpack!(self.call(&TeamCall::Form)?, TeamReply::Formed(formed) => formed)?;
         let open = || Table::open(self.pool.socket(), &self.team, formed);
         Ok((formed.limits, (formed.local_ranks > 1).then(open).transpose()?))
+    }
+
+    /// Gives the node this rank's part of a round, and waits for the result.
+    pub fn round(&self, number: u64, part: Part) -> Result<RoundResult> {
+        unpack!(self.call(&TeamCall::Round { number, part })?, TeamReply::Round(result) => result)
     }
 
     /// Breaks the team.

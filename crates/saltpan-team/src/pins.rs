@@ -11,9 +11,11 @@ use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 
-use super::overtaking::WHOLE;
-use crate::per_process::PerProcess;
-use crate::{ArrayId, Reason, Result, lock};
+use saltpan_client::process::PerProcess;
+use saltpan_client::{ArrayId, Reason, Result, lock};
+
+/// Stands for an array's length, and for all of a key's value.
+pub(crate) const WHOLE: Range<u64> = u64::MAX - 1..u64::MAX;
 
 /// Once steps have changed more arrays, all others count as changed too.
 const MAX_ARRAYS: usize = 1024;
@@ -50,7 +52,7 @@ impl Cover {
 
 /// What a job's steps have changed, with the number of loops before the last that did.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Changes {
+pub(crate) struct Changes {
     arrays: BTreeMap<ArrayId, (Cover, u64)>,
     others: Option<u64>,
 }
@@ -77,7 +79,7 @@ impl Changes {
 
 /// Reads through such snapshots, by array and by the number of loops before the snapshot.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Reads(BTreeMap<(ArrayId, u64), (String, Cover)>);
+pub(crate) struct Reads(BTreeMap<(ArrayId, u64), (String, Cover)>);
 
 impl Reads {
     /// This process's, since the last call.
@@ -122,17 +124,17 @@ fn advice(name: &str) -> String {
     )
 }
 
-pub(super) fn restore(committed: Changes) {
+pub(crate) fn restore(committed: Changes) {
     local().committed = committed;
 }
 
 /// Whether a step of an earlier attempt has changed this array.
-pub(super) fn steps_have_changed(array: ArrayId) -> bool {
+pub(crate) fn steps_have_changed(array: ArrayId) -> bool {
     local().committed.arrays.contains_key(&array)
 }
 
 /// Fails if a restart has given later bytes here to a snapshot that was taken after so many loops.
-pub(super) fn note_read(
+pub(crate) fn note_read(
     loops: u64,
     array: ArrayId,
     name: &str,

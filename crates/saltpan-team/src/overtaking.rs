@@ -13,19 +13,17 @@ use rangemap::{RangeMap, RangeSet};
 use saltpan_proto::team::Progress;
 use serde::{Deserialize, Serialize};
 
-use super::pins::{self, Changes};
-use super::targets::{self, Targets};
-use crate::per_process::PerProcess;
-use crate::{ArrayId, Axis, Intent, Opened, Reason, Result, Version, lock};
+use crate::pins::{self, Changes, WHOLE};
+use crate::targets::{self, Targets};
+use saltpan_client::process::PerProcess;
+use saltpan_client::{ArrayId, Axis, Intent, Opened, Reason, Result, Version, lock};
 
-/// Stands for an array's length, and for all of a key's value.
-pub(super) const WHOLE: Range<u64> = u64::MAX - 1..u64::MAX;
 /// Beyond this many spans of one array, a rank reports one that covers them all.
 const MAX_SPANS: usize = 256;
 
 /// What a job may read and change.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Subject {
+pub(crate) enum Subject {
     /// An array.
     Array(ArrayId),
     /// A key of the ranks' state.
@@ -36,7 +34,7 @@ pub(super) enum Subject {
 
 /// What the checkpoint keeps. Each subject has the number of loops before its latest such read.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct PastReads {
+pub(crate) struct PastReads {
     overtaken: BTreeMap<Subject, u64>,
     /// Keys that were read after a step had set them. A restart finds other keys set too.
     keys: BTreeMap<Subject, u64>,
@@ -108,13 +106,13 @@ fn note_spans_read(subject: Subject, name: &str, spans: &[Range<u64>]) -> Result
 }
 
 /// A range is read outside the steps.
-pub(super) fn note_range_read(intent: &Intent, opened: &Opened) -> Result<()> {
+pub(crate) fn note_range_read(intent: &Intent, opened: &Opened) -> Result<()> {
     let spans = spans_read(intent, opened);
     note_spans_read(Subject::Array(opened.array.id), &opened.array.spec.name, &spans)
 }
 
 /// The bytes that a range reads, and the array's length if it depends on that.
-pub(super) fn spans_read(intent: &Intent, opened: &Opened) -> [Range<u64>; 2] {
+pub(crate) fn spans_read(intent: &Intent, opened: &Opened) -> [Range<u64>; 2] {
     let (Intent::Read(index) | Intent::Update(index)) = intent else { return [0..0, 0..0] };
     let rows = opened.array.spec.shape.first().map_or(0, |&rows| rows as i64);
     let follows_length = match index.0.first().copied().unwrap_or(Axis::ALL) {
@@ -127,13 +125,13 @@ pub(super) fn spans_read(intent: &Intent, opened: &Opened) -> [Range<u64>; 2] {
 }
 
 /// An array's length is read outside the steps.
-pub(super) fn note_length_read(array: ArrayId, name: &str) -> Result<()> {
+pub(crate) fn note_length_read(array: ArrayId, name: &str) -> Result<()> {
     note_spans_read(Subject::Array(array), name, &[WHOLE])
 }
 
 /// A key is looked up outside the steps. If no step has set it, the program is asking whether it has
 /// been restarted, and wants the newest value then.
-pub(super) fn note_key_read(key: &str, is_set: bool) -> Result<()> {
+pub(crate) fn note_key_read(key: &str, is_set: bool) -> Result<()> {
     let is_repeated = {
         let local = local();
         local.loops < local.begun_loops
@@ -146,7 +144,7 @@ pub(super) fn note_key_read(key: &str, is_set: bool) -> Result<()> {
 }
 
 /// A range is part of the open step.
-pub(super) fn note_range_in_step(intent: &Intent, opened: &Opened) {
+pub(crate) fn note_range_in_step(intent: &Intent, opened: &Opened) {
     let span = match intent {
         Intent::Read(_) => return,
         Intent::Append(_) => WHOLE,
@@ -161,25 +159,25 @@ pub fn note_key_change(key: &str) {
 }
 
 /// An attribute is looked up outside the steps.
-pub(super) fn note_attribute_read(owner: ArrayId, key: &str) -> Result<()> {
+pub(crate) fn note_attribute_read(owner: ArrayId, key: &str) -> Result<()> {
     note_spans_read(Subject::Attribute(owner, key.into()), "", &[WHOLE])
 }
 
 /// An attribute is changed while a step is open.
-pub(super) fn note_attribute_change(owner: ArrayId, key: &str) {
+pub(crate) fn note_attribute_change(owner: ArrayId, key: &str) {
     add(&mut local().changes, Subject::Attribute(owner, key.into()), WHOLE);
 }
 
-pub(super) fn loops() -> u64 {
+pub(crate) fn loops() -> u64 {
     local().loops
 }
 
-pub(super) fn set_loops(loops: u64) {
+pub(crate) fn set_loops(loops: u64) {
     local().loops = loops;
 }
 
 /// Takes in what the checkpoint says. Fails if the process has made such a read already.
-pub(super) fn restore(
+pub(crate) fn restore(
     past: PastReads,
     (changes, targets): (Changes, Targets),
     (progress, checkpoint_at): (Progress, Version),
@@ -203,7 +201,7 @@ pub(super) fn restore(
 
 /// What a rank adds to its vote.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Report {
+pub(crate) struct Report {
     reads: SentSpans,
     names: BTreeMap<Subject, String>,
     changes: SentSpans,
@@ -232,7 +230,7 @@ impl Report {
 
 /// Rank 0's knowledge of all ranks' reads.
 #[derive(Default)]
-pub(super) struct Watch {
+pub(crate) struct Watch {
     /// With the subject's name, and after how many loops each span was last read.
     reads: BTreeMap<Subject, (String, RangeMap<u64, u64>)>,
     pub past: PastReads,
@@ -270,7 +268,8 @@ impl Watch {
         if !self.is_pin_overtaken {
             reports.iter().for_each(|report| self.pinned.merge(&report.pinned));
             let problem = self.pinned.problem(&self.changes);
-            self.is_pin_overtaken = problem.inspect(|it| crate::background::warn(it)).is_some();
+            self.is_pin_overtaken =
+                problem.inspect(|it| saltpan_client::process::warn(it)).is_some();
         }
         Ok(())
     }
@@ -280,7 +279,7 @@ impl Watch {
         let met = spans.iter().flat_map(|span| read.overlapping(span));
         let Some(loops) = met.map(|(_, &loops)| loops).max() else { return };
         if !self.past.overtaken.contains_key(&subject) {
-            crate::background::warn(&advice(&subject, name));
+            saltpan_client::process::warn(&advice(&subject, name));
         }
         let latest = self.past.overtaken.entry(subject).or_default();
         *latest = loops.max(*latest);

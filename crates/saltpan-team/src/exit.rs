@@ -14,7 +14,7 @@ static BEHIND: AtomicU32 = AtomicU32::new(0);
 /// What must be done at a successful exit, and by which process.
 static LAST_DUTY: OnceLock<(u32, Duty)> = OnceLock::new();
 
-type Duty = Box<dyn Fn() -> crate::Result<()> + Send + Sync>;
+type Duty = Box<dyn Fn() -> saltpan_client::Result<()> + Send + Sync>;
 
 unsafe extern "C" {
     /// Unlike `atexit`, it tells the handler the status.
@@ -27,24 +27,24 @@ fn register() {
     REGISTER.call_once(|| _ = unsafe { on_exit(check, std::ptr::null_mut()) });
 }
 
-pub(super) fn set_behind(is_behind: bool) {
+pub(crate) fn set_behind(is_behind: bool) {
     register();
     BEHIND.store(if is_behind { std::process::id() } else { 0 }, Ordering::SeqCst);
 }
 
-pub(super) fn set_uncommitted(step: Option<u64>) {
+pub(crate) fn set_uncommitted(step: Option<u64>) {
     register();
     STEP.store(step.unwrap_or(0), Ordering::SeqCst);
     PROCESS.store(step.map_or(0, |_| std::process::id()), Ordering::SeqCst);
 }
 
 /// Has a process that uses steps do this before it exits with success.
-pub(super) fn set_last_duty(duty: Duty) {
+pub(crate) fn set_last_duty(duty: Duty) {
     register();
     LAST_DUTY.get_or_init(|| (std::process::id(), duty));
 }
 
-pub(super) fn abandoned(step: u64) -> String {
+pub(crate) fn abandoned(step: u64) -> String {
     format!(
         "step {step} was aborted, because the program left its loop; to end a loop early, call \
          `finish`"
@@ -52,7 +52,7 @@ pub(super) fn abandoned(step: u64) -> String {
 }
 
 /// What was printed in a committed step must not be lost if the rank is killed later.
-pub(super) fn flush_output() {
+pub(crate) fn flush_output() {
     unsafe extern "C" {
         static stdout: *mut libc::FILE;
     }

@@ -10,8 +10,8 @@ use saltpan_proto::team::Progress;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use crate::per_process::PerProcess;
-use crate::{ArrayId, ArrayInfo, Opened, Reason, Result, Version, lock};
+use saltpan_client::process::PerProcess;
+use saltpan_client::{ArrayId, ArrayInfo, Opened, Reason, Result, Version, lock};
 
 /// Beyond this many, the one that steps have left alone for longest is forgotten.
 const MAX_ARRAYS: usize = 1024;
@@ -33,11 +33,11 @@ enum Lifetime {
 }
 
 /// The arrays that one rank has written in a step, by the digests of their names.
-pub(super) type Written = BTreeMap<u64, ArrayId>;
+pub(crate) type Written = BTreeMap<u64, ArrayId>;
 
 /// What the checkpoint keeps.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(super) struct Targets(BTreeMap<u64, Target>);
+pub(crate) struct Targets(BTreeMap<u64, Target>);
 
 impl Targets {
     pub fn add(&mut self, written: &Written, loops: u64) {
@@ -75,7 +75,7 @@ fn digest(array: &ArrayInfo) -> u64 {
     XxHash3_128::oneshot(array.spec.name.as_bytes()) as u64
 }
 
-pub(super) fn restore(targets: &Targets, progress: Progress, checkpoint_at: Version) {
+pub(crate) fn restore(targets: &Targets, progress: Progress, checkpoint_at: Version) {
     let lasts = |it: &Target| match it.lifetime {
         Lifetime::Job => true,
         Lifetime::Loop => it.loops == progress.loops,
@@ -87,7 +87,7 @@ pub(super) fn restore(targets: &Targets, progress: Progress, checkpoint_at: Vers
 }
 
 /// The job opens a range. Fails if, at its first use since a restart, the array is another.
-pub(super) fn note_use(opened: &Opened, is_written_by_step: bool) -> Result<()> {
+pub(crate) fn note_use(opened: &Opened, is_written_by_step: bool) -> Result<()> {
     let array = &opened.array;
     let (name, mut local) = (digest(array), local());
     // The undoing of a step makes its arrays anew, in the same change as the checkpoint.
@@ -106,6 +106,6 @@ pub(super) fn note_use(opened: &Opened, is_written_by_step: bool) -> Result<()> 
 }
 
 /// Since the last call.
-pub(super) fn take_written() -> Written {
+pub(crate) fn take_written() -> Written {
     std::mem::take(&mut local().written)
 }

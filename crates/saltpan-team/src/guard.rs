@@ -4,35 +4,30 @@
 //! In a restartable job that holds for every process, from its start. One that has not joined the team,
 //! a *worker*, commits nothing of what it reads, so it may read only while its rank's step is open.
 
-use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+use saltpan_client::guard::{Guard, is_exempt};
 use saltpan_proto::team::{Note, TeamCall};
 
-use super::fence::Fence;
-use super::inputs::Aspect;
-use super::rules::rules;
-use super::seat::Seat;
-use super::{environment, file_log, inputs, overtaking, pins, targets};
-use crate::per_process::PerProcess;
-use crate::{
-    ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, ErrorKind, Hints, Intent,
-    Pool, Reason, Result, Revision, Transaction, TxnId, Version, lock,
+use crate::fence::Fence;
+use crate::inputs::Aspect;
+use crate::rules::rules;
+use crate::{environment, file_log, inputs, overtaking, pins, targets};
+use saltpan_client::process::PerProcess;
+use saltpan_client::rank::Seat;
+use saltpan_client::{
+    ArrayId, ArraySpec, BeginOptions, CatalogChange, Declared, Error, ErrorKind, Expected, Hints,
+    Intent, Pool, PoolId, Reason, Result, Revision, Transaction, TxnId, Version, lock,
 };
 
 // This is atomic, so that a forked child inherits it and no lock.
 static HAS_TEAM: AtomicBool = AtomicBool::new(false);
 /// That of a job that claimed its own record.
 static FENCE: OnceLock<Fence> = OnceLock::new();
-
-thread_local! {
-    /// The thread is keeping a job's own books.
-    static IS_EXEMPT: Cell<bool> = const { Cell::new(false) };
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Writer {
@@ -120,7 +115,7 @@ pub fn end_repeatable() {
     change_depth(-1);
 }
 
-pub(super) fn note_team(seat: Option<Arc<Seat>>) {
+pub(crate) fn note_team(seat: Option<Arc<Seat>>) {
     local().seat = seat;
     HAS_TEAM.store(true, SeqCst);
     if rules().rank_pid.swap(std::process::id(), SeqCst) != std::process::id() {
@@ -129,15 +124,8 @@ pub(super) fn note_team(seat: Option<Arc<Seat>>) {
     show();
 }
 
-pub(crate) fn exempt<T>(work: impl FnOnce() -> T) -> T {
-    let was_exempt = IS_EXEMPT.replace(true);
-    let result = work();
-    IS_EXEMPT.set(was_exempt);
-    result
-}
-
 /// From now on, changes outside a step are refused. Fails if there has been one.
-pub(super) fn start_steps() -> Result<()> {
+pub(crate) fn start_steps() -> Result<()> {
     rules().uses_steps.store(true, SeqCst);
     match rules().has_changed_outside.load(SeqCst) {
         true => Err(not_repeatable("this program changed the pool before its first step")),
@@ -145,13 +133,13 @@ pub(super) fn start_steps() -> Result<()> {
     }
 }
 
-pub(super) fn set_step(batch: Option<TxnId>) {
+pub(crate) fn set_step(batch: Option<TxnId>) {
     rules().step.store(batch.map_or(0, digest), SeqCst);
     show();
 }
 
 /// Whether a transaction of the step has yet to end. The step would commit without its writes.
-pub(super) fn has_open_part() -> bool {
+pub(crate) fn has_open_part() -> bool {
     local().writers.values().any(|&writer| writer == Writer::PartOfStep)
 }
 
@@ -171,7 +159,7 @@ fn not_joined(what: &str) -> Error {
 }
 
 fn admit(what: &str) -> Result<()> {
-    if !IS_EXEMPT.get() && !is_repeatable() {
+    if !is_exempt() && !is_repeatable() {
         let problem = || format!("this {what} is no part of a step");
         if is_worker() {
             return Err(not_joined(&problem()));
@@ -208,7 +196,7 @@ fn watches_reads(at: Option<Version>) -> bool {
     may_restart()
         && open_step() == 0
         && !is_repeatable()
-        && !IS_EXEMPT.get()
+        && !is_exempt()
         && at.zip(any_fence()).is_none_or(|(at, fence)| at >= fence.version)
 }
 
@@ -224,7 +212,7 @@ pub fn admit_length_read(
         admit_read(&what())?;
     }
     if let Some(place) = watched_pin(place)? {
-        pins::note_read(place, array, name, &[overtaking::WHOLE])?;
+        pins::note_read(place, array, name, &[pins::WHOLE])?;
         match place == overtaking::loops() {
             true => inputs::note_value(what(), rows, array.0),
             false => inputs::check_value(place, (name, Aspect::Length), &what(), (rows, array.0))?,
@@ -339,20 +327,20 @@ fn any_fence() -> Option<Fence> {
     FENCE.get().copied().or(*INHERITED.get(|_| true, environment::fence))
 }
 
-fn fence(pool: &Pool) -> Option<Fence> {
-    any_fence().filter(|fence| fence.pool == pool.id() && !IS_EXEMPT.get())
+fn fence(pool: PoolId) -> Option<Fence> {
+    any_fence().filter(|fence| fence.pool == pool && !is_exempt())
 }
 
-pub(super) fn set_fence(fence: Fence) {
+pub(crate) fn set_fence(fence: Fence) {
     FENCE.get_or_init(|| fence);
 }
 
 /// Runs a begin call.
-pub(crate) fn begin(
+fn begin(
     pool: &Pool,
     ranges: &[(Declared, Hints)],
     options: BeginOptions,
-    call: impl FnOnce(BeginOptions) -> Result<Transaction>,
+    call: &dyn Fn(BeginOptions) -> Result<Transaction>,
 ) -> Result<Transaction> {
     let writes = ranges.iter().any(|(range, _)| range.intent.writes());
     if options.batch.is_some_and(is_of_step) {
@@ -381,13 +369,13 @@ pub(crate) fn begin(
         return Ok(txn);
     }
     admit("write")?;
-    let is_fenced = options.batch.is_none() && fence(pool).is_some();
+    let is_fenced = options.batch.is_none() && fence(pool.id()).is_some();
     let may_defer_lock = options.may_defer_lock && !is_fenced;
     let txn = call(BeginOptions { may_defer_lock, ..options }).map_err(report)?;
     if is_fenced {
-        fence_in(pool, txn.id());
+        fence_in(pool.id(), txn.id());
     }
-    if may_restart() && !IS_EXEMPT.get() {
+    if may_restart() && !is_exempt() {
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
             if open_step() != 0 {
                 overtaking::note_range_in_step(&range.intent, opened);
@@ -400,7 +388,7 @@ pub(crate) fn begin(
 }
 
 /// Makes the commit of a transaction or a batch conditional on the job's record.
-pub(crate) fn fence_in(pool: &Pool, id: TxnId) {
+fn fence_in(pool: PoolId, id: TxnId) {
     if is_worker() {
         local().batches.insert(id);
     }
@@ -409,44 +397,67 @@ pub(crate) fn fence_in(pool: &Pool, id: TxnId) {
     }
 }
 
-/// Runs an end call that commits.
-pub(crate) fn commit<T>(
-    id: TxnId,
-    mut revision: Option<Revision>,
-    call: impl FnOnce(Option<Revision>) -> Result<T>,
-) -> Result<T> {
-    if revision.as_ref().is_some_and(|it| !only_makes(it)) {
-        admit("change to the catalog")?;
-    }
-    let writer = is_job().then(|| local().writers.get(&id).copied()).flatten();
-    if let Some(Writer::Fenced(fence)) = writer {
-        revision.get_or_insert_default().expected.push(fence.condition());
-    }
-    let result = call(revision);
-    forget(id);
-    result.map_err(if writer == Some(Writer::PartOfStep) { explain } else { report })
+fn writer(id: TxnId) -> Option<Writer> {
+    is_job().then(|| local().writers.get(&id).copied()).flatten()
 }
 
-/// A transaction has ended.
-pub(crate) fn forget(id: TxnId) {
-    if is_job() || may_restart() {
-        let mut local = local();
-        local.writers.remove(&id);
-        local.batches.remove(&id);
-    }
+/// Guards this process, in case it is part of a job. Every front door calls it before it uses a pool.
+pub fn guard_process() {
+    saltpan_client::set_guard(&JobGuard, begin);
 }
 
-/// Runs a change to the catalog. The fence is a condition of the same log entry.
-pub(crate) fn change<T>(
-    pool: &Pool,
-    change: CatalogChange,
-    call: impl FnOnce(CatalogChange, Vec<crate::Expected>) -> Result<T>,
-) -> Result<T> {
-    if !matches!(&change, CatalogChange::Revise { revision, lengths } if only_makes(revision) && lengths.is_empty())
-    {
-        admit("change to the catalog")?;
+struct JobGuard;
+
+impl Guard for JobGuard {
+    fn handle_preload(&self) {
+        file_log::follow_files();
     }
-    call(change, Vec::from_iter(fence(pool).map(Fence::condition))).map_err(report)
+
+    fn handle_batch(&self, pool: PoolId, id: TxnId) {
+        fence_in(pool, id);
+    }
+
+    fn admit_commit(&self, id: TxnId, mut revision: Option<Revision>) -> Result<Option<Revision>> {
+        if revision.as_ref().is_some_and(|it| !only_makes(it)) {
+            admit("change to the catalog")?;
+        }
+        if let Some(Writer::Fenced(fence)) = writer(id) {
+            revision.get_or_insert_default().expected.push(fence.condition());
+        }
+        Ok(revision)
+    }
+
+    fn explain_commit(&self, id: TxnId, error: Error) -> Error {
+        if writer(id) == Some(Writer::PartOfStep) { explain(error) } else { report(error) }
+    }
+
+    fn handle_end(&self, id: TxnId) {
+        if is_job() || may_restart() {
+            let mut local = local();
+            local.writers.remove(&id);
+            local.batches.remove(&id);
+        }
+    }
+
+    fn admit_change(&self, pool: PoolId, change: &CatalogChange) -> Result<Vec<Expected>> {
+        if !matches!(change, CatalogChange::Revise { revision, lengths } if only_makes(revision) && lengths.is_empty())
+        {
+            admit("change to the catalog")?;
+        }
+        Ok(Vec::from_iter(fence(pool).map(Fence::condition)))
+    }
+
+    fn explain(&self, error: Error) -> Error {
+        report(error)
+    }
+
+    fn is_job(&self) -> bool {
+        is_job()
+    }
+
+    fn is_as_asked(&self, found: &ArraySpec, asked: &ArraySpec) -> bool {
+        is_as_asked(found, asked)
+    }
 }
 
 fn only_makes(revision: &Revision) -> bool {
@@ -492,7 +503,7 @@ pub(crate) fn report(error: Error) -> Error {
 }
 
 /// Tells the launcher if the pool has failed a call of a step. If the team is broken, that is why.
-pub(super) fn explain(error: Error) -> Error {
+pub(crate) fn explain(error: Error) -> Error {
     let may_pass = error.reason == Some(Reason::NoBatch)
         || matches!(
             error.kind,
