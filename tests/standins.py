@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -25,6 +27,10 @@ NOBODY = 65534
 # Most tests that kill a program's node are about the failure, which would take a minute to come.
 # Those of restarts and jobs unset this, as do the runs of the checkers.
 os.environ.setdefault("SALTPAN_RESTART_WAIT", "0")
+# For the pools that a benchmark or an example starts. Each `StandIns` has ports of its own.
+os.environ["SALTPAN_PORTS"] = "10000-12799"
+_OWN_PORTS = range(12_800, 32_768, 64)
+_reservations: dict[Path, tuple[str, socket.socket]] = {}
 
 # Flash needs direct I/O and real space, and /tmp is often in memory.
 _ROOT = os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")
@@ -60,6 +66,20 @@ def wait_until(holds: Callable[[], object], what: str, seconds: float = 60) -> N
     while not holds():
         assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
         time.sleep(0.05)
+
+
+def _ports_of(pool: Path) -> str:
+    """Ports that no other test's pool takes while one of this pool's nodes is down."""
+    if pool not in _reservations:
+        reservation = socket.socket(socket.AF_UNIX)
+        # Not by the global generator, which tests seed.
+        for first in random.Random().sample(_OWN_PORTS, len(_OWN_PORTS)):
+            with contextlib.suppress(OSError):
+                reservation.bind(f"\0saltpan-test-ports-{first}")
+                _reservations[pool] = f"{first}-{first + _OWN_PORTS.step - 1}", reservation
+                break
+        assert pool in _reservations, "too many pools have reserved ports"
+    return _reservations[pool][0]
 
 
 def _is_running(pid: int) -> bool:
@@ -106,6 +126,7 @@ class StandIns:
 
     def __init__(self, dir: Path) -> None:
         self.dir = dir
+        self._ports = _ports_of(dir)
         self._pids: dict[int, int] = {}
         self._programs: list[Program] = []
 
@@ -123,7 +144,8 @@ class StandIns:
         outside = {"SALTPAN_NODE", "SALTPAN_SOCKET"}
         inherited = {name: value for name, value in os.environ.items() if name not in outside}
         path = f"{Path(sys.executable).parent}:{inherited['PATH']}"
-        return inherited | {"SALTPAN_POOL": str(self.dir), "PATH": path}
+        own = {"SALTPAN_POOL": str(self.dir), "SALTPAN_PORTS": self._ports, "PATH": path}
+        return inherited | own
 
     def up(self, *args: object) -> None:
         """Run `saltpan up ARGS`: with none, start every stopped node."""
@@ -253,6 +275,8 @@ class StandIns:
             with contextlib.suppress(OSError):
                 if os.fsencode(self.dir) in Path(f"/proc/{pid}/cmdline").read_bytes():
                     os.kill(pid, signal.SIGKILL)
+        if reserved := _reservations.pop(self.dir, None):
+            reserved[1].close()
 
 
 @contextlib.contextmanager

@@ -53,6 +53,18 @@ def test_every_node_commits_as_soon_as_up_returns(start_pool, attempt):
         stand_ins.connect(node).create(f"a{node}", 1000, "i4")[:] = attempt
 
 
+def test_up_keeps_to_the_ports_that_it_is_given(start_pool):
+    stand_ins = start_pool(3)
+    first, last = map(int, stand_ins.env["SALTPAN_PORTS"].split("-"))
+    for node in range(3):
+        assert first <= int(config(stand_ins, node)["address"].rpartition(":")[2]) <= last
+    for bad in ("20000", "0-9", "9-1", "1-70000"):
+        env = stand_ins.env | {"SALTPAN_PORTS": bad}
+        done = subprocess.run([COMMAND, "up", "--nodes=4"], env=env, capture_output=True, text=True)
+        assert done.returncode != 0
+        assert f'SALTPAN_PORTS is "{bad}"' in done.stderr
+
+
 def test_down_stops_even_frozen_nodes_and_data_stays(start_pool):
     stand_ins = start_pool(3)
     stand_ins.connect().create("a", 1000, "i4")[:] = 7
