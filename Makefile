@@ -8,23 +8,30 @@ PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
 CORES := $(shell nproc)
-# Each pytest worker runs a whole pool, of up to eight nodes. More workers starve large commits past their 10 s.
-WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) / 4)))
+# A test uses two thirds of a core on average. The queue holds back those that use much more.
+WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) * 7 / 8)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
-# With few cores the suites take turns.
-SUITES_AT_ONCE ?= $(shell echo $$(($(CORES) < 16 ? 1 : 2)))
+# With few cores the builds and suites take turns.
+AT_ONCE := -j$(shell [ $(CORES) -ge 16 ] || echo 1)
 DEBIAN_PACKAGES := cdo fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
-SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
+SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/run-rust-test .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
 QUICK_RUST_TESTS := array budget cache directory eviction fake frames selection series store tile
 TIMED_TESTS := tests/limits/test_costs.py tests/security/test_hostile.py
 # Only root can act as a second user. For anyone else those tests are counted as left out.
 NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
-# Cargo would otherwise take make's two jobs for its own limit.
+# Cargo would otherwise take make's jobs for its own limit.
 APART := MAKEFLAGS= MFLAGS=
+# For what can wait: it gets only the cores that the pools leave, so it makes none miss a deadline.
+IDLE := $(APART) chrt --idle 0
+# Tests that call cargo find their builds done here, and do not wait for the wheel's lock.
+TOOLS := CARGO_TARGET_DIR=$(abspath target/tools)
+PLANTED := SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan)
 
-.PHONY: check check-rust check-python build-tests build-rust-tests build-planted build-last-release build-guest test test-rust test-python test-waiting test-lowest test-hostile test-mpi test-planted test-rare lint lint-rust lint-python lint-deploy format demo docs install install-lowest wheel packages
+.PHONY: check check-rust check-python lint lint-rust lint-python lint-deploy format demo docs packages
+.PHONY: build-wheel build-rust-tests build-planted build-last-release build-guest build-tools install install-lowest wheel
+.PHONY: test test-rust test-python queue costs test-lowest test-hostile test-mpi test-planted test-rare
 
 check:
 	$(MAKE) -j --keep-going --output-sync=target lint-rust lint-python check-rust check-python
@@ -34,17 +41,15 @@ check-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast --lib --bins $(QUICK_RUST_TESTS:%=--test %) $(NEED_ROOT)
 
 check-python: install
-	$(APART) $(BIN)/pytest -q -n $(WORKERS) --dist worksteal -m quick
+	$(APART) $(BIN)/pytest -q -n $(WORKERS) --queue -m quick
 
-# No compiler or simulation runs beside the pools, which it would starve into missing deadlines.
-test: packages
-	$(MAKE) -j --keep-going --output-sync=target build-tests
-	status=0; for suites in "test-python test-waiting" "test-planted test-lowest" test-rust test-hostile; do \
-		$(MAKE) -j$(SUITES_AT_ONCE) $(BUILT) --keep-going --output-sync=target $$suites || status=$$?; \
+# BESIDE names more targets to make meanwhile. The timed tests come last, with nothing beside them.
+test:
+	status=0; for suites in "test-python test-lowest test-rust $(BESIDE)" "$(BUILT) test-hostile"; do \
+		$(MAKE) $(AT_ONCE) --keep-going --output-sync=target $$suites || status=$$?; \
 	done; exit $$status
 
-BUILT := --old-file=install --old-file=install-lowest --old-file=build-planted --old-file=build-last-release
-build-tests: install install-lowest build-planted build-last-release build-rust-tests build-guest
+BUILT := --old-file=install --old-file=build-tools
 
 # The command of release 0.2, from this repository's history, for the first step of an upgrade.
 # It only starts and stops small pools, so it is not optimised.
@@ -65,21 +70,32 @@ build-guest: target/guest/built
 target/guest/built: tests/guest/build | packages
 	$< $(@D)
 
+# The C library as `make install-c` builds it, and the hostile user's program.
+build-tools: packages
+	$(APART) $(TOOLS) crates/saltpan-c/install.sh target/tools/prefix
+	$(APART) $(TOOLS) cargo build --quiet --locked --release -p saltpan-hostile
+
 build-rust-tests:
-	$(APART) cargo test --locked --workspace --no-run
+	$(IDLE) cargo test --quiet --locked --workspace --no-run
 
-test-rust:
-	$(APART) cargo test --locked --workspace --no-fail-fast $(NEED_ROOT)
+test-rust: packages build-rust-tests
+	$(APART) cargo test --quiet --locked --workspace --no-fail-fast \
+		--config 'target."cfg(unix)".runner = ["$(abspath .ci/run-rust-test)"]' $(NEED_ROOT)
 
-test-python: install build-last-release
-	$(APART) $(BIN)/pytest -n $(WORKERS) --dist worksteal --durations 10 -m "not waits" $(TIMED_TESTS:%=--ignore %)
+# Through another make, so that failures show as they come while the other targets' output is held.
+test-python: packages install build-last-release build-planted build-guest build-tools
+	$(MAKE) --output-sync=none queue
 
-# These mostly wait for the pool's timers, so they run beside the others.
-test-waiting: install
-	$(APART) $(BIN)/pytest -n 2 --dist worksteal -m waits
+queue:
+	$(APART) $(TOOLS) $(PLANTED) $(BIN)/pytest -n $(WORKERS) --queue --record-costs=out/costs.tsv \
+		--durations=10 $(TIMED_TESTS:%=--ignore=%)
+
+# Renews the costs that order the queue, from the last `make test`. Commit the result.
+costs: $(VENV)/locked
+	cd tests && $(abspath $(BIN))/python -m scheduling.costs ../out/costs.tsv
 
 # With the lowest versions of xarray and the others that pyproject.toml allows.
-test-lowest: install-lowest
+test-lowest: packages install-lowest
 	$(APART) $(VENV)/lowest/bin/pytest -q -n $(FEW_WORKERS) --dist worksteal $(LOWEST_TESTS)
 
 # The known issues that most runs do not show.
@@ -87,25 +103,25 @@ test-rare: install
 	$(BIN)/pytest -n $(FEW_WORKERS) --rare-bugs
 
 # These time a victim's commits, which other tests on the same disk would delay, so they run alone.
-test-hostile: install
-	$(APART) $(BIN)/pytest $(TIMED_TESTS)
+test-hostile: install build-tools
+	$(APART) $(TOOLS) $(BIN)/pytest $(TIMED_TESTS)
 
 # mpi4py's own suite on each MPI library, with its buffers in views and in spilled memory.
 test-mpi: packages install
 	SALTPAN_TEST_ALL_MPI=1 $(BIN)/pytest -n 2 tests/mpi/test_mpi.py
 
-# Shows that the history checker catches bugs that are planted in real nodes.
+# Shows that the history checker catches bugs that are planted in real nodes. The queue has them too.
 test-planted: install build-planted
-	SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/faults/test_history.py
+	$(PLANTED) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/faults/test_history.py
 
 build-planted:
-	$(APART) cargo build --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted
+	$(APART) cargo build --quiet --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted
 
 lint: lint-rust lint-python lint-deploy
 
 lint-rust:
 	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
+	$(IDLE) cargo clippy --quiet --locked --workspace --all-targets -- -D warnings
 
 lint-python: $(VENV)/locked
 	$(BIN)/ruff format --check
@@ -127,15 +143,24 @@ demo:
 	$(APART) cargo build --quiet --locked --release -p saltpan-cli -p saltpan-bench
 	target/release/saltpan demo
 
-# The package and the command, into the virtual environment. Cargo rebuilds only what has changed.
-# setuptools would keep files that have been deleted since in its `build` folder.
-install: $(VENV)/locked
-	@echo "Building saltpan. The first time takes a few minutes."
-	rm -rf build out/wheel
-	$(APART) $(BIN)/pip wheel --quiet --no-build-isolation --no-deps --wheel-dir out/wheel .
+# The package and the command, into the virtual environment.
+install: build-wheel $(VENV)/locked
 	$(BIN)/pip install --quiet --no-deps --force-reinstall out/wheel/*.whl
 
-install-lowest: install $(VENV)/lowest/locked
+# Cargo rebuilds only what has changed.
+# setuptools would keep files that have been deleted since in its `build` folder.
+build-wheel: $(VENV)/build/locked
+	@echo "Building saltpan. The first time takes a few minutes."
+	rm -rf build out/wheel
+	$(APART) $(VENV)/build/bin/pip wheel --quiet --no-build-isolation --no-deps --wheel-dir out/wheel .
+
+# Only setuptools, so that cargo need not wait for all the other packages.
+$(VENV)/build/locked: requirements-dev.lock | $(VENV)
+	$(PYTHON) -m venv $(VENV)/build
+	$(VENV)/build/bin/pip install --quiet --upgrade --constraint $< setuptools
+	touch $@
+
+install-lowest: build-wheel $(VENV)/lowest/locked
 	$(VENV)/lowest/bin/pip install --quiet --no-deps --force-reinstall out/wheel/*.whl
 
 $(VENV)/lowest/locked: requirements-lowest.lock | $(VENV)

@@ -30,6 +30,10 @@ def _look_at(pid: int) -> _Process:
     return _Process(int(stat[1]), sum(map(int, stat[11:15])), int(io.split()[0]))
 
 
+def _pids() -> set[int]:
+    return {int(name) for name in os.listdir("/proc") if name.isdigit()}
+
+
 class Meter:
     """Totals for each worker. They miss up to half a second of each node's end."""
 
@@ -61,7 +65,7 @@ class Meter:
             self._sample()
 
     def _worker_of(self, pid: int) -> str | None:
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, IndexError):
             variables = Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
             if self._run in variables:
                 for variable in variables:
@@ -71,8 +75,7 @@ class Meter:
         return None
 
     def _sample(self) -> None:
-        known = set(self._workers)
-        pids = {int(name) for name in os.listdir("/proc") if name.isdigit()}
+        known, pids = set(self._workers), _pids()
         for pid in sorted(pids - known):
             self._workers.setdefault(pid, self._worker_of(pid))
         for pid in known - pids:
@@ -91,4 +94,7 @@ class Meter:
                 if process := self._alive.get(pid):
                     ticks[worker] += process.ticks
                     written[worker] += process.written
+        # One that ended meanwhile may have been counted by itself and again in its parent.
+        for worker in {self._workers[pid] for pid in pids - _pids()}:
+            ticks[worker], written[worker] = (total[worker] for total in self._totals)
         self._totals = ticks, written

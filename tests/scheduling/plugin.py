@@ -104,7 +104,7 @@ class Queued:
 
     def pytest_xdist_make_scheduler(self) -> Scheduler:
         cores = len(os.sched_getaffinity(0))
-        room = Room(cores=cores / 2, mib_a_second=min(cores, 32) * 25)
+        room = Room(cores=cores / 2, mib_a_second=min(cores, 32) * 30)
         return Scheduler(len(self._config.getoption("tx")), room)
 
     @pytest.hookimpl(trylast=True)
