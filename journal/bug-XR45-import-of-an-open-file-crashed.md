@@ -19,4 +19,4 @@
 
 Beside a writer, arrays of strings are read through the shared handle as before. No crash was seen there.
 
-The first handle of a file is not protected, so threads that import one file together can still crash. That is open as ARR5. Reading all strings through a mapping would cure it, and was not tried.
+The first handle of a file was not protected, so threads that imported one file together could still crash. That was ARR5. Threads now share one handle on a file, which the last of them closes. Reading all strings through a mapping was not tried: it would fail for external links, and turn a truncated file into SIGBUS.

@@ -114,9 +114,9 @@ def test_a_scalar_of_bytes_from_zarr_is_exported_to_netcdf(pool, tmp_path, zarr_
     assert xr.load_dataset(tmp_path / "out.nc").basin.item() == b"atlantic"
 
 
-@pytest.mark.open_bug("ARR5", shows="often")
 @pytest.mark.parametrize("dtype", [object, int], ids=["strings", "control"])
 def test_the_imports_of_several_threads_share_a_file(stand_ins, pool, tmp_path, dtype):
+    """ARR5."""
     values = np.array([*"12345"], object).astype(dtype)
     xr.Dataset({"v": ("t", np.arange(5.0)), "s": ("t", values)}).to_netcdf(tmp_path / "in.nc")
     code = """

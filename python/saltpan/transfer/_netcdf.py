@@ -5,6 +5,7 @@ import math
 import re
 import threading
 import warnings
+from collections import Counter
 from collections.abc import Collection, Iterator
 from functools import cached_property
 from pathlib import Path
@@ -15,12 +16,22 @@ import numpy as np
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import encode_element
-from saltpan.transfer import _classic, _foreign_types, _kinds, _libnetcdf, _sharing, _virtual
+from saltpan.transfer import (
+    _classic,
+    _foreign_types,
+    _kinds,
+    _libnetcdf,
+    _plain_hdf5,
+    _sharing,
+    _virtual,
+)
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._copying import MissingFilter, fixed_width
 
 _LIBRARY = threading.RLock()
 """libnetcdf is not thread-safe. The pool's side of a copy still runs in parallel."""
+_HANDLES: dict[object, tuple[Any, str]] = {}
+_USERS = Counter[object]()
 
 
 class _Raw:
@@ -112,10 +123,29 @@ def _close(file: Any) -> None:
         file.close()
 
 
+@contextlib.contextmanager
+def _one_handle(path: Path) -> Iterator[tuple[Any, str]]:
+    """The open file, and netCDF4's warnings. Threads share it: two handles can crash on strings."""
+    stat = path.stat()
+    key = path.absolute(), stat.st_ino, stat.st_size, stat.st_ctime_ns
+    with _LIBRARY:
+        if key not in _HANDLES:
+            with warnings.catch_warnings(record=True, action="always") as skipped:
+                _HANDLES[key] = _open(path), "\n".join(map(str, skipped))
+        _USERS[key] += 1
+    try:
+        yield _HANDLES[key]
+    finally:
+        with _LIBRARY:
+            _USERS[key] -= 1
+            if not _USERS[key]:
+                del _USERS[key]
+                _HANDLES.pop(key)[0].close()
+
+
 def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) -> Dataset:
     others = _sharing.open_modes(path)
-    with warnings.catch_warnings(record=True, action="always") as skipped:
-        stack.callback(_close, file := _open(path))
+    file, skipped = stack.enter_context(_one_handle(path))
     if file.data_model.startswith("NETCDF3") and _classic.is_truncated(path):
         raise OSError(f"{str(path)!r} is truncated: its header describes more; copy it again")
     groups = {group.path.strip("/"): group for group in _walk(file)}
@@ -125,7 +155,7 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
         for name, variable in group.variables.items()
     }
     # netCDF4 leaves out a variable whose type it cannot read, and only warns of that.
-    unreadable = re.findall(r"variable '(.*)' has unsupported", "\n".join(map(str, skipped)))
+    unreadable = re.findall(r"variable '(.*)' has unsupported", skipped)
     problems = dict.fromkeys(unreadable, "has a type that netCDF4 cannot read")
     problems |= {name: why for name, each in found.items() if (why := _problem(each))}
     if file.disk_format == "HDF5":
@@ -147,6 +177,8 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
         [_variable(name, each) for name, each in kept.items()],
         {at: _group(group) for at, group in groups.items()},
     )
+    if file.disk_format == "HDF5":
+        _plain_hdf5.mark(path, dataset)
     for name in (each for each in drop if each in found):
         dataset.note_dropped(name, found[name].dimensions, _readable_attrs(found[name]))
     return dataset

@@ -81,6 +81,20 @@ def filling(path: Path, forms: Sequence[Chunks]) -> Iterator[list[_Target]]:
         yield targets
 
 
+def remove(path: Path, links: Sequence[str], attrs: Sequence[tuple[str, str]]) -> None:
+    """Take these objects out of a closed file, and those of these attributes that it has."""
+    file = _Id(_call(_C.H5Fopen, os.fsencode(path), _READ_WRITE, _DEFAULTS))
+    try:
+        for owner, name in attrs:
+            names = file, owner.encode(), name.encode(), _DEFAULTS
+            if _call(_C.H5Aexists_by_name, *names):
+                _call(_C.H5Adelete_by_name, *names)
+        for each in links:
+            _call(_C.H5Ldelete, file, each.encode(), _DEFAULTS)
+    finally:
+        _call(_C.H5Fclose, file)
+
+
 def _sizes(values: Sequence[int]) -> Any:
     return (ctypes.c_uint64 * len(values))(*values)
 

@@ -14,9 +14,10 @@ import numpy as np
 
 from saltpan._crew import Crew, Work
 from saltpan._dataset import Dataset, Variable
+from saltpan.transfer import _plain_hdf5
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._copying import write_back
-from saltpan.transfer._netcdf import _LIBRARY, _close, _Raw
+from saltpan.transfer._netcdf import _LIBRARY, _close, _Raw, _walk
 from saltpan.transfer.export import _hdf5
 from saltpan.transfer.export._netcdf_layout import lay_out
 from saltpan.transfer.export._tiles import Copier
@@ -74,10 +75,13 @@ def _write_file(path: Path, dataset: Dataset, copier: Copier) -> None:
                 else:
                     target = _Target(made, path)
                     plain.append((variable, Chunked(target, variable.shape, target.chunks)))
+            invented = _plain_hdf5.invented(dataset, [*_walk(file)])
         copier.copy([each for each, _ in plain], [target for _, target in plain])
     if chunked:
         with _hdf5.filling(path, [form for _, form in chunked]) as targets:
             copier.copy([each for each, _ in chunked], targets)
+    if invented:
+        _hdf5.remove(path, invented.links, invented.attrs)
 
 
 def _chunks_of_numbers(variable: Variable, made: Any) -> _hdf5.Chunks | None:
