@@ -1,4 +1,4 @@
-# ARR3: well-ordered names were refused, and others are misordered (fixed in part)
+# ARR3: well-ordered names were refused, and others are misordered
 
 **Found by** an independent tester (a model), in the fix of USE7.
 
@@ -11,3 +11,5 @@
 **Tests.** `tests/transfer/test_restart_labels.py`: `names_are_not_put_out_of_their_order`. `the_names_of_months_*` is expected to fail.
 
 **What is left.** Those other spellings, for which no fix was tried. `2001.9` and `2001.10` stay refused, since they may be decimals.
+
+This code has since been replaced by [one key for each dimension](one-key-for-each-dimension.md).

@@ -1,4 +1,4 @@
-# ARR8: a repeated Dask task fails an import (open)
+# ARR8: a repeated Dask task fails an import
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The task updates a flag, so the guard against repeated updates refuses it, although it would find the flag set and write nothing.
 
-**Why it is open.** No fix has been tried. That transaction could be exempt from the guard.
+**Fix.** The task declares a write and a read of its flag, in place of an update. The write takes the same lock, and a task that only writes may be repeated.
 
-**Test.** The one in `datasets/test_several_names.py` that is marked with this id.
+**Test.** The one in `datasets/test_several_names.py` whose docstring has this id.

@@ -9,3 +9,5 @@
 **Fix.** [The stored values are the record](repeats-by-value.md).
 
 **Test.** `tests/transfer/test_repeated_steps.py`: `test_a_repeat_is_known_by_its_values`.
+
+This code has since been replaced by [one key for each dimension](one-key-for-each-dimension.md).

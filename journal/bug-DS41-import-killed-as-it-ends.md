@@ -15,3 +15,5 @@ the outcome, and may repeat it without the flag, unless another has repeated it 
 
 **Cost.** A second command that appends the same unchanged files within a day needs `--start`, if they have no times or it has `--allow-repeats`. Such an append makes one more
 empty array. After a day, only `--start` or the files' times stop a repeat.
+
+This code has since been replaced by [one key for each dimension](one-key-for-each-dimension.md).

@@ -1,6 +1,6 @@
-# END1 to END6: imports that misread labels (open)
+# END1 to END6: imports that misread labels
 
-**Found by** an independent tester (a model). The causes come from reading, and no fix has been tried. The [known issues](../README.md#known-issues) say how each shows.
+**Found by** an independent tester (a model). All six were ended by [one key for each dimension](one-key-for-each-dimension.md).
 
 | Id | Cause | New with the fix of USE5 |
 |---|---|---|
@@ -16,4 +16,4 @@ USE5's fix stays, because that bug was worse: it lost whole days of files that a
 Four changes to the choice of the one label that identifies a step each moved the fault elsewhere, so that rule is wrong. A sounder one would merge two steps only if all their labels agree,
 and refuse by name if some do and others do not. It would need `--drop` for dates of writing.
 
-**Tests.** `transfer/test_misread_labels.py`, which are expected to fail.
+**Tests.** `transfer/test_keys.py`.

@@ -9,3 +9,5 @@
 **Fix.** After eight series, the whole box that differed is compared with every stored step, in one pass.
 
 **Test.** `tests/transfer/test_sparse_appends.py`.
+
+This code has since been replaced by [one key for each dimension](one-key-for-each-dimension.md).

@@ -19,3 +19,5 @@ every candidate that has another value there. With real fields one series is eno
 Six tests appended a copy of their dataset for convenience, and now append other values, or pass that flag.
 
 The records stay. They let a command that was killed after its commit end with 0 when it is run again, and they guard `--allow-repeats`.
+
+This code has since been replaced by [one key for each dimension](one-key-for-each-dimension.md).

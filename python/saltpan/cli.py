@@ -82,8 +82,17 @@ def _parser() -> argparse.ArgumentParser:
         default=[],
         help="join the files along this dimension, which may be new; repeat it for several",
     )
+    load.add_argument(
+        "--by",
+        metavar="[DIM=]KEY",
+        action="append",
+        default=[],
+        help="what tells steps apart, if not the coordinate: VARIABLE, VARIABLE:FORMAT for dates "
+        "in text, or `order` if the files just follow each other",
+    )
     for flag, form, text in [
         ("--from-name", "DIM=PATTERN", "find each file's place along DIM in its path, by a regex"),
+        ("--name-format", "DIM=FORMAT", "read that place as a date, by a format of strptime"),
         ("--rename", "OLD=NEW", "give a variable or a dimension of the files another name"),
     ]:
         load.add_argument(flag, metavar=form, type=_pair, action="append", default=[], help=text)
@@ -103,13 +112,14 @@ def _parser() -> argparse.ArgumentParser:
         load.add_argument(flag, metavar="VARIABLE", action="append", default=[], help=text)
     load.add_argument(
         "--attr",
-        metavar="VARIABLE:NAME=VALUE",
+        metavar="VARIABLE:NAME[:TYPE]=VALUE",
         type=_attr,
         action="append",
         default=[],
-        help="read this attribute in place of the files' own; with no value, take it away",
+        help="read this attribute in place of the files' own; with no value, take it away; "
+        "TYPE is text, int or float",
     )
-    load.add_argument("--allow-repeats", action="store_true", help="take a time more than once")
+    load.add_argument("--allow-repeats", action="store_true", help="like --by order")
     load.add_argument("--allow-gaps", action="store_true", help="what no file gives is missing")
     load.add_argument(
         "--overlap", choices=("first", "last"), help="which file counts where two give one step"
@@ -258,15 +268,12 @@ def _lead_or_help(run: Callable[..., list[str]], helper: bool | None) -> list[st
 
 
 def _attr(text: str) -> tuple[str, str, Any]:
-    target, equals, value = text.partition("=")
-    variable, colon, name = target.rpartition(":")
-    if not (colon and name and equals):
-        raise argparse.ArgumentTypeError(f"expected something like temp:units=K, not {text!r}")
-    for number in (int, float) if name != "units" else ():
-        with contextlib.suppress(ValueError):
-            numbers = [number(each) for each in value.split(",")]
-            return variable, name, numbers if len(numbers) > 1 else numbers[0]
-    return variable, name, value or None
+    from saltpan.transfer._flags import parse_attr
+
+    try:
+        return parse_attr(text)
+    except ValueError as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
 
 
 def _count(arrays: Sequence[str]) -> str:
@@ -335,6 +342,7 @@ def _check_is_a_name(name: str, files: list[str]) -> None:
 
 def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
+    from saltpan.transfer._flags import parse_keys
     from saltpan.transfer._formats import Reader
     from saltpan.transfer._sizing import useful_processes
 
@@ -349,6 +357,8 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
             raise ValueError(f"`--attr` gives {variable}:{name} two values; leave one out")
     joining = {flag: getattr(args, flag) for flag in _OF_A_JOIN}
     joining["from_name"] = _once_each("--from-name", args.from_name)
+    joining["name_format"] = _once_each("--name-format", args.name_format)
+    joining["by"] = parse_keys(args.by)
     if len(files) > 1 or any(joining.values()) or args.start is not None:
         options |= joining | {"start": args.start, "helper": args.helper}
         useful = useful_processes([*map(Path, files)], Reader(args.drop), args.along)

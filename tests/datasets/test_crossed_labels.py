@@ -162,8 +162,9 @@ def test_a_delayed_region_outlasts_appends_and_a_move(pool):
 def test_an_import_appends_nothing_at_other_labels(pool, tmp_path, monkeypatch):
     (profiles("v", OLD) + 0.5).to_netcdf(tmp_path / "more.nc")
     cross(monkeypatch, changes(pool)["relabel"], _joining.Join, "_create")
+    how = {"by": "order", "append": True, "start": pool.open("d/v").shape[0]}
     with pytest.raises(saltpan.Refused):
-        import_files(pool, [tmp_path / "more.nc"], "d", along="time", append=True)
+        import_files(pool, [tmp_path / "more.nc"], "d", along="time", **how)
     assert opened(pool).identical(profiles("v", NEW, 3.0))
 
 

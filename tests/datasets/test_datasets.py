@@ -103,7 +103,8 @@ def test_no_confirmed_write_is_lost_beside_a_rewriting_append(stand_ins, pool, t
                 with contextlib.suppress(saltpan.Refused, saltpan.Unavailable):
                     write_dataset(columns(1), "d", append_dim="time", pool=pool)
                 with contextlib.suppress(saltpan.Refused, saltpan.Unavailable):
-                    import_files(pool, [tmp_path / "more.nc"], "d", along="time", append=True)
+                    how = {"by": "order", "append": True, "start": pool.open("d/v").shape[1]}
+                    import_files(pool, [tmp_path / "more.nc"], "d", along="time", **how)
         finally:
             stop.set()
         counting.result()
@@ -318,11 +319,11 @@ def save_steps(folder, count, time="time"):
 
 @pytest.mark.parametrize("time", ["time", "XTIME"], ids=["control", "XTIME"])
 def test_a_time_that_comes_twice_is_turned_down_whatever_its_name(pool, tmp_path, time):
-    """Times are only compared if some variable has the name of the dimension. WRF's do not."""
+    """WRF has no variable with the name of the dimension."""
     paths = save_steps(tmp_path, 2, time)
-    import_files(pool, paths, "d", along="time")
-    with pytest.raises(ValueError, match="allow-repeats"):
-        import_files(pool, paths[1:], "d", along="time", append=True)
+    import_files(pool, paths, "d", along="time", by=time)
+    with pytest.raises(ValueError, match="repeats"):
+        import_files(pool, paths[1:], "d", along="time", by=time, append=True)
 
 
 @pytest.mark.parametrize("ending", ["SIGKILL", "SIGTERM"])
@@ -336,8 +337,8 @@ def test_an_appending_import_that_is_killed_and_run_again_appends_once(
     paths = [tmp_path / f"step-{step}.nc" for step in range(3)]
     for step, path in enumerate(paths):
         rows(step, step + 1).to_netcdf(path)
-    import_files(pool, paths[:1], "d", along="time")
-    command = ["import", *paths[1:], "d", "--along=time", "--append"]
+    import_files(pool, paths[:1], "d", along="time", by="order")
+    command = ["import", *paths[1:], "d", "--along=time", "--by=order", "--append", "--start=1"]
     dies_once_its_rows_are_committed = f"""
         import signal, saltpan.cli
         finish = saltpan.Transaction._finish
@@ -1137,7 +1138,7 @@ def test_a_split_export_deletes_only_the_files_of_an_earlier_export(stand_ins, p
     theirs = [tmp_path / f"run-{day:03}.nc" for day in range(6)]
     for day, path in enumerate(theirs):
         rows(day, day + 1).assign(salt=("time", [35.0])).to_netcdf(path)
-    stand_ins.command("import", *theirs, "d", "--along=time", "--drop=salt")
+    stand_ins.command("import", *theirs, "d", "--along=time", "--by=order", "--drop=salt")
     export = ("export", "d", tmp_path / "run.nc", "--split=time=3", "--overwrite")
     stand_ins.command(*export, check=False)  # It writes run-0.nc and run-1.nc.
     assert [path.name for path in theirs if not path.exists()] == []

@@ -467,7 +467,8 @@ def test_an_append_to_a_lone_array_leaves_it_its_name(pool, tmp_path, along, how
         write_dataset(more, "run/temp", append_dim=along, pool=pool)
     else:
         more.to_netcdf(tmp_path / "more.nc", encoding={"temp": {"_FillValue": None}})
-        import_files(pool, [tmp_path / "more.nc"], "run/temp", along=along, append=True)
+        options = {"along": along, "by": "order", "append": True, "start": 2}
+        import_files(pool, [tmp_path / "more.nc"], "run/temp", **options)
     assert (pool.list("run"), pool.open("run/temp").mode) == (["run/temp"], 0o640)
     xr.testing.assert_equal(_read(pool), xr.concat([more / 2, more], along))
 

@@ -53,6 +53,7 @@ def writing(dataset, **how):
 
 
 def importing(**how):
+    how |= {"by": "order", "start": 3 if how.get("append") else None}
     return lambda pool, name, files: import_files(pool, [files.more], name, along="time", **how)
 
 

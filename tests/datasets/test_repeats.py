@@ -74,8 +74,8 @@ def test_a_job_of_several_days_may_store_a_chunk_again(pool, monkeypatch):
     assert values(pool) == [5, 5]
 
 
-def append_file(pool, path):
-    import_files(pool, [path], "d", along="time", append=True)
+def append_file(pool, path, start=1):
+    import_files(pool, [path], "d", along="time", by="order", append=True, start=start)
 
 
 def test_an_import_that_wakes_after_its_retry_overwrites_nothing(pool, tmp_path, monkeypatch):
@@ -128,7 +128,7 @@ def test_a_receipt_does_not_vouch_for_other_rows_in_the_same_place(pool, tmp_pat
     write_dataset(rows(3), "d", append_dim="time", pool=pool)
     with pytest.raises(ValueError, match="other values"):
         append_file(pool, path)
-    append_file(pool, path)
+    append_file(pool, path, 2)
     assert values(pool) == [1, 3, 2]
 
 
@@ -145,12 +145,12 @@ def test_files_are_appended_again_only_when_that_is_meant(stand_ins, pool, tmp_p
 
     def run(*flags):
         command = ["import", tmp_path / "more.nc", "d", "--along=time", "--append", *flags]
-        return stand_ins.command(*command, *["--allow-repeats"] * has_times, check=False)
+        return stand_ins.command(*command, "--allow-repeats", check=False)
 
     more = rows(2).assign_coords({"time": [0]} if has_times else {})
     write_dataset(more - 1, "d", pool=pool)
     more.to_netcdf(tmp_path / "more.nc")
-    assert run().returncode == 0
+    assert run("--start=1").returncode == 0
     assert "`--start 2`" in run().stderr
     assert [run("--start=2").returncode for _ in range(2)] == [0, 1]
     assert values(pool) == [1, 2, 2]
@@ -159,8 +159,8 @@ def test_files_are_appended_again_only_when_that_is_meant(stand_ins, pool, tmp_p
 def test_a_program_appends_the_same_file_as_often_as_it_likes(pool, tmp_path):
     write_dataset(rows(1), "d", pool=pool)
     rows(2).to_netcdf(path := tmp_path / "more.nc")
-    for _ in range(3):
-        append_file(pool, path)
+    for start in range(1, 4):
+        append_file(pool, path, start)
     assert values(pool) == [1, 2, 2, 2]
 
 
@@ -168,15 +168,15 @@ def test_a_programs_own_append_does_not_vouch_for_a_later_one(stand_ins, pool, t
     write_dataset(rows(1), "d", pool=pool)
     rows(2).to_netcdf(path := tmp_path / "more.nc")
     append_file(pool, path)
-    stand_ins.command("import", path, "d", "--along=time", "--append", "--start=2")
+    stand_ins.command("import", path, "d", "--along=time", "--by=order", "--append", "--start=2")
     with pytest.raises(ValueError, match="`--start 3`"):
-        append_file(pool, path)
+        append_file(pool, path, None)
 
 
-def test_a_record_does_not_say_that_other_values_are_the_files(pool, tmp_path, monkeypatch):
+def test_a_refusal_does_not_say_that_other_values_are_the_files(pool, tmp_path, monkeypatch):
     append_and_die(pool, path := tmp_path / "more.nc", monkeypatch, has_receipt=False)
     write_dataset(rows(1, 3), "d", mode="w", pool=pool)
-    with pytest.raises(ValueError, match=r"other values.*`--start 2`"):
+    with pytest.raises(ValueError, match="has 2 steps, so the files cannot start at step 1"):
         append_file(pool, path)
 
 

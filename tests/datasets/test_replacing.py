@@ -17,7 +17,7 @@ ONE = xr.Dataset({"v": (("t", "x"), np.ones((1, 1), "f4"))})
 
 def recode(pool, folder):
     (ONE.astype("f8") + 0.1).to_netcdf(path := folder / "f8.nc")
-    import_files(pool, [path], "d", along="t", append=True, recode=["v"])
+    import_files(pool, [path], "d", along="t", by="order", append=True, start=1, recode=["v"])
 
 
 def append_along_x(pool, _):
@@ -131,7 +131,7 @@ def import_one(pool, folder):
 
 def import_many(pool, folder):
     ONE.to_netcdf(folder / "one.nc")
-    import_files(pool, [folder / "one.nc"], "d", along="t")
+    import_files(pool, [folder / "one.nc"], "d", along="t", by="order")
 
 
 @pytest.mark.parametrize("make", [write_new, import_one, import_many])

@@ -47,9 +47,10 @@ def test_the_whole_pool_is_opened_as_a_tree(pool):
     assert "/a" in xr.open_datatree("/", engine="saltpan", pool=pool).groups
 
 
-@pytest.mark.open_bug("ARR8", raises=saltpan.NotRepeatable)
 @pytest.mark.parametrize("is_repeated", [True, False], ids=["repeated", "control"])
 def test_a_task_of_an_import_can_be_run_again(pool, tmp_path, is_repeated):
+    """ARR8."""
+
     def run_and_fail_once(function, *arguments):
         result, mark = function(*arguments), tmp_path / distributed.get_worker().get_current_task()
         if is_repeated and not mark.exists():

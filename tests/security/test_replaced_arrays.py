@@ -243,7 +243,8 @@ def test_a_colleagues_append_leaves_a_variable_its_owners(
         if by == "xarray":
             write_dataset(step, "gauges", append_dim="time", pool=bob)
         else:
-            import_files(bob, [public_dir / "step.nc"], "gauges", along="time", append=True, jobs=1)
+            how = {"by": "order", "append": True, "start": pool.open(LEVEL).shape[1], "jobs": 1}
+            import_files(bob, [public_dir / "step.nc"], "gauges", along="time", **how)
     assert access_of(pool.open(LEVEL)) == (ALICE, group, mode)
     assert seen(pool, LEVEL) == {7, 8}
 

@@ -31,7 +31,7 @@ def be(stand_ins, pool, second_user, public_dir):
     # The interpreter may live where only root can look, so import all that is needed first.
     write_dataset(OCEAN, "first", pool=pool)
     export_dataset(pool, "first", public_dir / "in.nc")
-    import_files(pool, [public_dir / "in.nc"], "first/again", along="depth")
+    import_files(pool, [public_dir / "in.nc"], "first/again", along="depth", by="order")
     opened(pool, "first").load()
     pool.delete("first", recursive=True)
 
@@ -86,7 +86,9 @@ def test_a_stranger_keeps_an_owner_from_nothing(be, public_dir, mode):
     with be(OWNER) as pool:
         write_dataset(OCEAN, "d", mode="w", pool=pool)
         write_dataset(OCEAN, "d", append_dim="depth", pool=pool)
-        import_files(pool, [public_dir / "in.nc"], "d", along="depth", append=True, start=4)
+        import_files(
+            pool, [public_dir / "in.nc"], "d", along="depth", by="order", append=True, start=4
+        )
         assert housekeeping.truncate(pool, "d", 3, along="depth") == ["d/temp"]
         write_dataset(xr.Dataset({"new": 1}), "d", mode="a", pool=pool)
         assert (pool.open("d/new").mode, pool.open("d/temp").mode) == (0o644, 0o644)

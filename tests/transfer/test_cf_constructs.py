@@ -45,11 +45,12 @@ def test_rows_of_a_ragged_array_are_not_shuffled(
     pool: saltpan.Pool, tmp_path: Path, drifters: list[xr.Dataset], along: list[str]
 ) -> None:
     with pytest.raises(ValueError, match="'row_size' refers to elements of obs"):
-        import_files(pool, saved(tmp_path, *drifters), "all", along=along)
+        import_files(pool, saved(tmp_path, *drifters), "all", along=along, by={"obs": "time"})
 
 
 def test_ragged_files_that_follow_each_other_are_joined(pool: saltpan.Pool, tmp_path: Path) -> None:
-    import_files(pool, saved(tmp_path, drifter(2, 24), drifter(1, 0)), "all", along=["obs", "traj"])
+    files = saved(tmp_path, drifter(2, 24), drifter(1, 0))
+    import_files(pool, files, "all", along=["obs", "traj"], by={"obs": "time"})
     assert pool.open("all/row_size")[:].tolist() == [4, 4]
     assert pool.open("all/traj")[:].tolist() == [1, 2]
     assert pool.open("all/sst")[:].tolist() == [10] * 4 + [20] * 4
@@ -62,10 +63,10 @@ def test_indexes_of_stations_keep_their_stations(pool: saltpan.Pool, tmp_path: P
         coords = {"station": stations, "time": time}
         return xr.Dataset({"which": which, "level": ("obs", reporting)}, coords)
 
-    along, first = ["obs", "station"], reports(0, [1, 2], [2, 1])
+    how, first = {"along": ["obs", "station"], "by": {"obs": "time"}}, reports(0, [1, 2], [2, 1])
     with pytest.raises(ValueError, match="'which' refers to elements of station"):
-        import_files(pool, saved(tmp_path, first, reports(1, [3, 4], [3, 4])), "all", along=along)
-    import_files(pool, saved(tmp_path, first, reports(1, [1, 2, 3, 4], [3, 4])), "all", along=along)
+        import_files(pool, saved(tmp_path, first, reports(1, [3, 4], [3, 4])), "all", **how)
+    import_files(pool, saved(tmp_path, first, reports(1, [1, 2, 3, 4], [3, 4])), "all", **how)
     assert pool.open("all/station")[:][pool.open("all/which")[:]].tolist() == [2, 1, 3, 4]
 
 
@@ -104,8 +105,8 @@ def test_a_range_in_unpacked_units_is_not_unpacked_again(
             air[:] = [250, 280]
             air.setncattr("valid_range", np.array([150, 350], dtype))
     with pytest.raises((OSError, ValueError), match="`--attr air:valid_range=`"):
-        import_files(pool, paths, "air", along="time")
-    import_files(pool, paths, "air", along="time", attrs={"air": {"valid_range": None}})
+        import_files(pool, paths, "air", along="time", by="order")
+    import_files(pool, paths, "air", along="time", by="order", attrs={"air": {"valid_range": None}})
     assert pool.open("air/air")[:] == pytest.approx([250, 280] * 2, abs=0.01)
 
 

@@ -19,6 +19,6 @@ def test_parts_of_a_mesh_are_not_joined(pool, tmp_path, write, drop):
         getattr(xr.Dataset(nodes | faces), write)(file)
     how = {"along": ["node", "face"], "from_name": {"face": r"/(\d)$"}, "rename": {"n": "node"}}
     with pytest.raises(ValueError, match="'corners' refers to elements of node"):
-        import_files(pool, files, "bay", drop=drop, **how)
-    import_files(pool, files, "bay", drop=[*drop, "corners"], along="n")
+        import_files(pool, files, "bay", drop=drop, by={"node": "order"}, **how)
+    import_files(pool, files, "bay", drop=[*drop, "corners"], along="n", by="order")
     assert len(pool.open("bay/depth")) == 6

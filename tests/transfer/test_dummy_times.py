@@ -17,7 +17,7 @@ def test_days_with_different_names_are_kept_or_refused(stand_ins, pool, tmp_path
             labels = {"time": ("time", [0.0], {"units": units}), "x": [tile, tile + 1]}
             data = xr.Dataset({"v": (("time", "x"), [[day, day + 0.5]])}, labels)
             data.to_netcdf(tmp_path / f"day{day}_{tile}.nc")
-    flags = "--append", *["--allow-repeats"] * (units == "days")
-    is_refused = (load(1) or load(2, *flags)) if append else load("?")
+    flags = "--append", *["--allow-repeats", "--start=1"] * (units == "days")
+    is_refused = (load(1) or load(2, *flags)) if append else load("?", *flags[1:2])
     if not is_refused or units == "days":
         assert pool.open("d/v")[:, 0].tolist() == [1, 2]

@@ -254,7 +254,8 @@ def test_a_recode_keeps_a_number_that_netcdf_would_take_for_unwritten(
     else:
         write_dataset(xr.Dataset({"v": ("time", stored)}), "ds", pool=pool)
     xr.Dataset({"v": ("time", np.array([70000], "i4"))}).to_netcdf(tmp_path / "more.nc")
-    import_files(pool, [tmp_path / "more.nc"], "ds", along="time", append=True, recode="v")
+    how = {"along": "time", "by": "order", "append": True, "start": 2, "recode": "v"}
+    import_files(pool, [tmp_path / "more.nc"], "ds", **how)
     assert xr.load_dataset("ds", engine="saltpan", pool=pool).v.values.tolist() == [value, 1, 70000]
 
 
@@ -268,9 +269,10 @@ def test_a_recode_does_not_guess_whether_a_program_stored_a_default_fill(pool, t
 
     steps([2, 3], "u2").to_netcdf(tmp_path / "first.nc")
     steps([70000], "i4").to_netcdf(tmp_path / "more.nc")
-    import_files(pool, [tmp_path / "first.nc"], "ds", along="time")
+    import_files(pool, [tmp_path / "first.nc"], "ds", along="time", by="order")
     write_dataset(steps([65535, 1], "u2"), "ds", pool=pool, **how)
-    before, options = read(), {"along": "time", "append": True, "recode": "v"}
+    before, options = read(), {"along": "time", "by": "order", "append": True, "recode": "v"}
+    options["start"] = len(before)
     with pytest.raises(OSError, match=r"65535.*--lossy v"):
         import_files(pool, [tmp_path / "more.nc"], "ds", **options)
     assert read() == before
@@ -283,7 +285,7 @@ def test_bounds_keep_their_dates_when_their_time_is_dropped(pool, tmp_path):
     for month, file in enumerate(files, 1):
         time = ("t", [1.0], {"units": f"days since 2000-0{month}-01", "bounds": "tb"})
         xr.Dataset({"tb": (("t", "b"), [[0.0, 2.0]])}, {"t": time}).to_netcdf(file)
-    import_files(pool, files, "ds", along="t", drop="t")
+    import_files(pool, files, "ds", along="t", by="order", drop="t")
     assert pool.open("ds/tb")[:].tolist() == [[0, 2], [31, 33]]
     assert pool.open("ds/tb").attrs["units"] == "days since 2000-01-01"
 

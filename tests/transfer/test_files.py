@@ -419,7 +419,7 @@ def test_a_template_of_an_imported_variable_reads_as_missing(pool, tmp_path, enc
     dataset, path = xr.Dataset({"v": ("time", [280.0])}), tmp_path / "in.nc"
     dataset.to_netcdf(path, encoding={"v": encoding | {"_FillValue": None}})
     if is_joined:
-        import_files(pool, [path], "d", along="time")
+        import_files(pool, [path], "d", along="time", by="order")
     else:
         import_dataset(pool, path, "d")
     write_dataset(dataset.chunk(), "d", append_dim="time", template=True, pool=pool)

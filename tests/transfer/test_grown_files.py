@@ -13,7 +13,7 @@ def test_overlap_never_stores_a_step_twice(stand_ins, pool, tmp_path, case):
             labels = {"tiles": {"x": ("x", [n], place)}, "members": {"member": n}}.get(case)
             data = xr.Dataset({"v": (("time", "x"), np.c_[steps])}, labels)
             data.to_netcdf(tmp_path / f"{n}.nc")
-        along = ["--along=time", *["--along=member"] * (case == "members")]
+        along = ["--along=time", "--by=time=order", *["--along=member"] * (case == "members")]
         stand_ins.command("import", tmp_path / "*.nc", "d", *along, *flags, check=False)
 
     load([1, 2])

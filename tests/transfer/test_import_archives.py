@@ -2,6 +2,7 @@
 
 import shlex
 import warnings
+from functools import partial
 
 import numpy as np
 import pytest
@@ -12,7 +13,7 @@ from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import _joining, export_dataset, import_dataset, import_files
 from transfer.archives import DAYS, ocean, save, stored
 
-pytestmark = pytest.mark.filterwarnings("error::UserWarning")
+pytestmark = pytest.mark.filterwarnings("error::UserWarning", "ignore:`--overlap")
 
 
 def steps(start, stop, *names):
@@ -94,14 +95,13 @@ def test_variables_without_times_are_joined_only_if_their_lengths_agree(pool, tm
     def bare(*args):
         return steps(*args).drop_vars(["time", "time_bnds"])
 
+    join = partial(load, pool, tmp_path, by="order")
     with pytest.raises(ValueError, match=r"have 4 steps along 'time'.* have 3"):
-        load(pool, tmp_path, bare(0, 2, "temp"), bare(2, 4, "temp"), bare(0, 3, "ssh"))
-    load(
-        pool, tmp_path, bare(0, 2, "temp"), bare(0, 3, "ssh"), bare(2, 4, "temp"), bare(3, 4, "ssh")
-    )
+        join(bare(0, 2, "temp"), bare(2, 4, "temp"), bare(0, 3, "ssh"))
+    join(bare(0, 2, "temp"), bare(0, 3, "ssh"), bare(2, 4, "temp"), bare(3, 4, "ssh"))
     with pytest.raises(ValueError, match="has 4 steps along 'time', the files have 3"):
-        load(pool, tmp_path, bare(0, 3, "heat"), append=True, allow_gaps=True)
-    load(pool, tmp_path, bare(0, 4, "heat"), append=True)
+        join(bare(0, 3, "heat"), append=True, allow_gaps=True)
+    join(bare(0, 4, "heat"), append=True)
     xr.testing.assert_identical(stored(pool), bare(0, 4, "temp", "ssh", "heat"))
 
 
@@ -231,20 +231,21 @@ def test_members_of_an_ensemble_are_told_apart(pool, tmp_path, labelled_by):
 
 def test_members_with_no_labels_come_in_the_order_given(pool, tmp_path):
     given = [each.assign_coords(seed=n, height=2.0) for n, each in enumerate(members(3))]
-    with pytest.warns(UserWarning, match="'member', so it is new"):
+    with pytest.raises(ValueError, match="an attribute 'member'; pass `--by order`"):
         load(pool, tmp_path, *given[:2], along="member")
-    load(pool, tmp_path, given[2], along="member", append=True)
+    load(pool, tmp_path, *given[:2], along="member", by="order")
+    load(pool, tmp_path, given[2], along="member", by="order", append=True, start=2)
     expected = xr.concat(given, "member", ["ssh"], ["seed"], compat="equals")
     xr.testing.assert_identical(stored(pool), expected)
 
 
 def test_members_that_each_lack_a_file_are_not_mixed(pool, tmp_path):
-    warnings.filterwarnings("ignore", ".*so it is new")
+    how = {"along": ["member", "time"], "by": {"member": "order"}}
     for number, half in [(0, 0), (1, 0), (1, 1), (2, 1)]:
         part = members(3)[number].isel(time=[2 * half, 2 * half + 1])
         part.to_netcdf(tmp_path / f"run{number}_{2000 + half}.nc")
     with pytest.raises(ValueError, match=r"run1_2000.nc and .*run1_2001.nc .*--from-name"):
-        import_files(pool, sorted(tmp_path.iterdir()), "run", along=["member", "time"])
+        import_files(pool, sorted(tmp_path.iterdir()), "run", **how)
 
 
 def test_a_variable_that_lacks_the_dimension_can_be_given_it(pool, tmp_path):
@@ -266,12 +267,16 @@ def test_a_variable_that_lacks_the_dimension_can_be_given_it(pool, tmp_path):
 
 
 @pytest.mark.parametrize("append", [False, True])
-def test_steps_that_a_restart_repeats_exactly_are_kept_once(pool, tmp_path, append):
+def test_steps_that_a_restart_repeats_exactly_are_dropped_only_if_that_is_asked_for(
+    pool, tmp_path, append
+):
     parts = [steps(0, 4), steps(2, 6), steps(5, 8)]
     if append:
         load(pool, tmp_path, parts.pop(0))
-    with pytest.warns(UserWarning, match=r"repeats time 2000-01-03.*kept once"):
+    with pytest.raises(ValueError, match=r"repeats time 2000-01-03.*--overlap first"):
         load(pool, tmp_path, *parts, append=append)
+    with pytest.warns(UserWarning, match="drops 3 repeated steps, such as time 2000-01-03"):
+        load(pool, tmp_path, *parts, append=append, overlap="first")
     xr.testing.assert_identical(stored(pool), ocean(8))
 
 
@@ -283,9 +288,7 @@ def test_steps_that_a_restart_changed_need_a_choice(pool, tmp_path, append, over
     spoilt[5, 7] = np.nextafter(spoilt[5, 7].item(), 9e9, dtype="f4")
     if append:
         load(pool, tmp_path, parts.pop(0))
-    with pytest.raises(
-        ValueError, match=r"repeats time 2000-01-04.*'ssh' has other.*--overlap last"
-    ):
+    with pytest.raises(ValueError, match=r"repeats time 2000-01-04.*--overlap last"):
         load(pool, tmp_path, *parts, append=append)
     load(pool, tmp_path, *parts, append=append, overlap=overlap)
     xr.testing.assert_identical(stored(pool), ocean(8))
@@ -414,4 +417,4 @@ def test_a_wider_range_makes_no_stored_value_valid(pool, tmp_path, monkeypatch, 
 def test_packing_that_is_written_as_text_is_not_guessed_at(pool, tmp_path):
     parts = [xr.Dataset({"u": ("time", [8], {"scale_factor": it})}) for it in ("0.5", "0.25")]
     with pytest.raises(ValueError, match=r"scale_factor '0.25', not '0.5'.*make it a number"):
-        load(pool, tmp_path, *parts)
+        load(pool, tmp_path, *parts, by="order")

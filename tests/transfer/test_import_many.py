@@ -137,7 +137,9 @@ def test_the_command_and_dask_spread_the_files_over_processes(stand_ins, pool, t
 def test_several_processes_import_within_a_stand_ins_memory(start_pool, tmp_path):
     stand_ins, field = start_pool(3), noise(0, 64 * 4 * MIB).reshape(64, 4, MIB)
     paths = save(tmp_path, *(xr.Dataset({"v": (("t", "y", "x"), [step])}) for step in field))
-    stand_ins.command("exec", "--node", 0, "--", COMMAND, "import", *paths, "d", "--along=t")
+    stand_ins.command(
+        "exec", "--node", 0, "--", COMMAND, "import", *paths, "d", "--along=t", "--by=order"
+    )
     assert stand_ins.total("oom_kills") == 0
     assert np.array_equal(stand_ins.connect(1).open("d/v")[:], field)
 
@@ -147,7 +149,7 @@ def test_a_join_along_an_inner_axis_takes_tiles_that_are_not_whole_rows(pool, tm
     parts = [xr.Dataset({"v": (("z", "t", "x"), part)}) for part in np.split(field, [2], axis=1)]
     for part in parts:
         part.v.encoding["chunksizes"] = (3, 1, MIB)
-    import_files(pool, save(tmp_path, *parts), "d", along="t")
+    import_files(pool, save(tmp_path, *parts), "d", along="t", by="order")
     assert np.array_equal(pool.open("d/v")[:], field)
 
 
@@ -184,7 +186,7 @@ def test_an_import_starts_anew_if_its_sources_were_edited_in_place(
 ):
     paths = [tmp_path / f"{day}.{kind}" for day in range(2)]
     for day, path in enumerate(paths):
-        part = xr.Dataset({"v": (("time", "x"), [[day]])})
+        part = xr.Dataset({"v": (("time", "x"), [[day]])}, {"time": [day]})
         part.to_netcdf(path) if kind == "nc" else part.to_zarr(path, consolidated=False)
         if kind == "linked":
             (path / "v").symlink_to((path / "v").rename(tmp_path / f"v{day}"))

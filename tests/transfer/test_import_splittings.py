@@ -68,11 +68,12 @@ class Splitting:
             boxes = [*itertools.product(spans(layout["ys"]), spans(layout["xs"]))]
             y, x = boxes[layout["land"][0]]
             self.expected = without(self.expected, y=y, x=x)
-        self.periods = []
+        self.periods, self.overlap = [], None
         for span in spans(cuts(draw, steps, 3)):
             restarted = slice(
                 draw.randint(0, span.start) if draw.random() < 0.3 else span.start, span.stop
             )
+            self.overlap = "first" if restarted != span else self.overlap
             if not self.has_land and draw.random() < 0.5:  # The run went on with other processors.
                 layout = self._layout(ny, nx)
             parts = [
@@ -121,9 +122,8 @@ def test_a_random_splitting_is_put_together_again(pool, tmp_path, monkeypatch, s
     allow_gaps = splitting.has_land and splitting.model == "coordinates"
     for number, some in enumerate(filter(None, [periods[:cut], periods[cut:]])):
         paths = save(tmp_path, *itertools.chain(*some), name=f"import{number}")
-        import_files(
-            pool, paths, "run", along=splitting.along, append=number > 0, allow_gaps=allow_gaps
-        )
+        how = {"along": splitting.along, "overlap": splitting.overlap, "allow_gaps": allow_gaps}
+        import_files(pool, paths, "run", append=number > 0, **how)
     splitting.check(pool)
 
 
@@ -135,7 +135,8 @@ def test_a_splitting_that_lacks_a_file_never_has_a_silent_gap(pool, tmp_path, se
     if len(parts) > 2:
         del parts[splitting.draw.randrange(len(parts))]
     try:
-        import_files(pool, save(tmp_path, *parts), "run", along=splitting.along)
+        how = {"along": splitting.along, "overlap": splitting.overlap}
+        import_files(pool, save(tmp_path, *parts), "run", **how)
     except ValueError as error:
         refusal = str(error)
     else:

@@ -146,6 +146,8 @@ def test_tiles_with_no_coordinates_are_placed_by_their_names_and_never_guessed(
     for number, part in enumerate(tiles(whole, "plain")):
         part.to_netcdf(tmp_path / f"out.{9 + number % 2}.{1 + number // 2}.nc")
     command = ["import", tmp_path / "out.*", "run", "--along=y", "--along=x"]
+    assert "--by y=order" in stand_ins.command(*command, check=False).stderr
+    command += ["--by=y=order", "--by=x=order"]
     assert "--from-name" in stand_ins.command(*command, check=False).stderr
     stand_ins.command(*command, r"--from-name=x=out\.(\d+)", r"--from-name=y=(\d+)\.nc")
     xr.testing.assert_identical(stored(pool), whole)
@@ -215,6 +217,21 @@ def test_the_files_of_one_tile_make_a_dataset_of_that_tile(pool, tmp_path):
     xr.testing.assert_equal(stored(pool), ocean().isel(y=slice(3, 6), x=slice(3, 8)))
     with pytest.warns(UserWarning, match="only one tile"):
         import_dataset(pool, paths[0], "one")
+
+
+@pytest.mark.parametrize("model", ["fms", "nemo"])
+def test_a_dataset_of_one_tile_takes_no_other_tile(pool, tmp_path, model):
+    early, late = (
+        tiles(model_run(model).isel(time=at)[["ssh"]].drop_vars("lat"), model, xs=(0, 4, 8))
+        for at in spans([0, 2, 4])
+    )
+    first, other, same = save(tmp_path, early[0], late[1], late[0])
+    warnings.filterwarnings("ignore", ".*only one tile")
+    import_dataset(pool, first, "run")
+    with pytest.raises(ValueError, match="is another tile"):
+        import_files(pool, [other], "run", along="time", append=True)
+    import_files(pool, [same], "run", along="time", append=True)
+    np.testing.assert_array_equal(stored(pool).ssh, ocean().ssh[:, :3, :4])
 
 
 def test_a_small_node_gets_fewer_processes_for_rows_of_tiles(tmp_path, monkeypatch):

@@ -1,7 +1,5 @@
 """Files as ocean and climate models write them read back with the values that they gave."""
 
-import warnings
-
 import netCDF4
 import numpy as np
 import pytest
@@ -50,7 +48,7 @@ def test_bounds_that_name_no_date_count_from_their_times(pool, tmp_path, how, un
 
 def test_such_bounds_keep_their_date_when_their_time_is_left_out(pool, tmp_path):
     files = [january(tmp_path, year, "days") for year in (2000, 2001)]
-    import_files(pool, files, "run", along="time", drop=["time"])
+    import_files(pool, files, "run", along="time", by="order", drop=["time"])
     bounds = stored(pool, decode_times=False).time_bnds
     assert bounds.units == "days since 2000-01-01"
     assert bounds.values.tolist() == [[0, 31], [365, 396]]
@@ -103,24 +101,37 @@ def steps(folder, days, form, **others):
     return path
 
 
+FORMATS = {
+    "unpadded": "%Y/%m/%d %H:%M",
+    "compact": "%Y%m%d%H%M%S",
+    "dotted": "%Y.%m.%d %H.%M.%S",
+    "dashed": "%Y-%m-%d_%H-%M-%S",
+    "named month": "%d-%b-%Y %H:%M",
+    "day first": "%d/%m/%Y %H:%M",
+    "month first": "%m/%d/%Y",
+    "day of the year": "%Y-%j",
+}
+
+
 @pytest.mark.parametrize("form", TIMES_AS_TEXT)
 def test_times_that_are_no_numbers_are_checked_as_numbers_are(pool, tmp_path, form):
     early, again, late = (steps(tmp_path, days, form) for days in ([8, 9], [9, 10], [10, 11]))
-    (tmp_path / "rerun").mkdir()
-    other = steps(tmp_path / "rerun", [9, 10], form, ssh=np.array([0, 10], "f4"))
-    with pytest.raises(ValueError, match=r"repeats xtime .*9.* of .*8-9.*--allow-repeats"):
-        import_files(pool, [early, other], "run", along="Time")
-    assert pool.list() == []
-    with pytest.warns(UserWarning, match=r"repeats xtime .*9.* of .*8-9.*kept once"):
-        import_files(pool, [early, again], "restarted", along="Time")
-    assert pool.open("restarted/ssh")[:].tolist() == [8, 9, 10]
-    with pytest.warns(UserWarning, match="xtime of .*8-9.* goes backwards"):
-        import_files(pool, [late, early], "backwards", along="Time")
-    with warnings.catch_warnings():
-        warnings.filterwarnings("error", ".*backwards")
+    how = {"along": "Time", "by": "xtime"}
+    with pytest.raises(ValueError, match="pass `--by xtime`, or `--by order`"):
         import_files(pool, [early, late], "run", along="Time")
+    if form in FORMATS:
+        with pytest.raises(ValueError, match="give its format"):
+            import_files(pool, [early, late], "run", **how)
+        how["by"] += f":{FORMATS[form]}"
+    with pytest.raises(ValueError, match=r"repeats xtime .*9.* of .*8-9.*--overlap last"):
+        import_files(pool, [early, again], "run", **how)
+    assert pool.list() == []
+    with pytest.warns(UserWarning, match="drops 1 repeated step, such as xtime .*9"):
+        import_files(pool, [early, again], "restarted", overlap="first", **how)
+    assert pool.open("restarted/ssh")[:].tolist() == [8, 9, 10]
+    import_files(pool, [late, early], "run", **how)
     with pytest.raises(ValueError, match="repeats xtime"):
-        import_files(pool, [again], "run", along="Time", append=True)
+        import_files(pool, [again], "run", append=True, **how)
     assert pool.open("run/ssh")[:].tolist() == [8, 9, 10, 11]
 
 
@@ -129,9 +140,10 @@ def test_other_text_along_the_dimension_hides_no_repeat_and_may_itself_repeat(po
         blank = np.array([b"  "] * 2)
         return steps(tmp_path, days, "wrf", note=np.array([note] * 2), blank=blank)
 
+    how = {"along": "Time", "by": "xtime"}
     with pytest.raises(ValueError, match="repeats xtime"):
-        import_files(pool, [file([1, 2], b"cold"), file([2, 3], b"warm")], "run", along="Time")
-    import_files(pool, [file([1, 2], b"cold"), file([3, 4], b"cold")], "run", along="Time")
+        import_files(pool, [file([1, 2], b"cold"), file([2, 3], b"warm")], "run", **how)
+    import_files(pool, [file([1, 2], b"cold"), file([3, 4], b"cold")], "run", **how)
 
 
 @pytest.mark.parametrize(("dtype", "fill"), [("S1", b" "), ("S1", b"?"), (str, "n/a")])
@@ -257,9 +269,11 @@ def test_bounds_in_weeks_are_not_joined_as_if_they_were_in_days(pool, tmp_path):
 
 def test_one_instant_in_two_zones_is_a_repeat(pool, tmp_path):
     for name, time in {"a": "2001-02-28T23:30:00Z", "b": "2001-03-01T00:30:00+01:00"}.items():
-        xr.Dataset({"stamp": ("Time", [time])}).to_netcdf(tmp_path / f"{name}.nc")
+        xr.Dataset({"stamp": ("Time", [time]), "v": ("Time", [1])}).to_netcdf(
+            tmp_path / f"{name}.nc"
+        )
     with pytest.raises(ValueError, match="repeats stamp"):
-        import_files(pool, [tmp_path / "a.nc", tmp_path / "b.nc"], "run", along="Time")
+        import_files(pool, [tmp_path / "a.nc", tmp_path / "b.nc"], "run", along="Time", by="stamp")
 
 
 @pytest.mark.filterwarnings("ignore:variable 'u' has multiple fill values")

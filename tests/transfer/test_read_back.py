@@ -59,6 +59,9 @@ def load(stand_ins, paths, *flags, append):
     if append:
         stand_ins.command("import", paths[0], "d")
     given = [*paths[append:], "d", "--along=time", *["--append"] * append]
+    with netCDF4.Dataset(paths[0]) as file:
+        if "time" not in file.variables:
+            given += ["--by=order", *[f"--start={len(file.dimensions['time'])}"] * append]
     return stand_ins.command("import", *given, *flags, check=False)
 
 
@@ -149,12 +152,11 @@ def test_attributes_that_change_the_meaning_must_agree(stand_ins, pool, tmp_path
     assert load(stand_ins, paths, "--attr", "v:positive=up", append=append).returncode == 0
 
 
-def test_time_that_goes_backwards_gets_a_warning(stand_ins, tmp_path):
+def test_files_in_the_order_of_a_pattern_are_sorted_by_their_dates(stand_ins, pool, tmp_path):
     for day in (1, 2, 10):
         save(tmp_path / f"out_{day}.nc", time=("i4", [day], DAYS))
-    done = stand_ins.command("import", *sorted(tmp_path.iterdir()), "d", "--along=time")
-    assert len(done.stderr.splitlines()) == 1
-    assert "out_2.nc goes backwards" in done.stderr
+    stand_ins.command("import", *sorted(tmp_path.iterdir()), "d", "--along=time")
+    assert pool.open("d/time")[:].tolist() == [1, 2, 10]
 
 
 def test_a_counter_that_never_moves_is_no_repeated_time(pool, tmp_path):
@@ -163,10 +165,12 @@ def test_a_counter_that_never_moves_is_no_repeated_time(pool, tmp_path):
         save(tmp_path / f"{day}.nc", time=("f8", [0], {}), centered=("f8", [day], DAYS))
         for day in (1, 2)
     ]
-    import_files(pool, paths, "d", along="time")
-    with pytest.raises(ValueError, match=r"2.nc repeats .*2000-01-03.*--allow-repeats"):
-        import_files(pool, paths[1:], "d", along="time", append=True)
-    import_files(pool, paths[1:], "d", along="time", append=True, allow_repeats=True)
+    with pytest.raises(ValueError, match="pass `--by centered`"):
+        import_files(pool, paths, "d", along="time", overlap="last")
+    import_files(pool, paths, "d", along="time", by="centered")
+    with pytest.raises(ValueError, match=r"2.nc repeats .*2000-01-03.*--by order --start 2"):
+        import_files(pool, paths[1:], "d", along="time", by="centered", append=True)
+    import_files(pool, paths[1:], "d", along="time", append=True, allow_repeats=True, start=2)
     assert pool.open("d/centered")[:].tolist() == [1, 2, 2]
 
 

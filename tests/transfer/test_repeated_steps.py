@@ -9,7 +9,6 @@ import xarray as xr
 
 import saltpan
 from saltpan.housekeeping import back_up, restore_backup
-from saltpan.pool import STAGING_PREFIX
 from saltpan.transfer import import_files
 
 pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
@@ -61,25 +60,26 @@ def test_overlap_is_refused_where_no_label_shows_one(
     pool: saltpan.Pool, tmp_path: Path, dim: str
 ) -> None:
     files = [day(tmp_path, number, has_times=False) for number in (1, 2, 3)]
-    import_files(pool, files[:2], "run", along=dim)
+    how = {"along": dim, "by": "order"}
+    import_files(pool, files[:2], "run", **how)
     with pytest.raises(ValueError, match="`--overlap` needs to know which steps"):
-        import_files(pool, files, "run", along=dim, append=True, overlap="first")
-    with pytest.raises(ValueError, match=r"out_1.nc already, from step 0 on"):
-        import_files(pool, files, "run", along=dim, append=True)
-    import_files(pool, files[2:], "run", along=dim, append=True)
+        import_files(pool, files, "run", append=True, overlap="first", **how)
+    with pytest.raises(ValueError, match="`--start 2`"):
+        import_files(pool, files, "run", append=True, **how)
+    import_files(pool, files[2:], "run", append=True, start=2, **how)
     assert stored(pool) == [1, 2, 3]
 
 
-@pytest.mark.parametrize("since", ["no records", "touched", "moved", "restored"])
-def test_a_repeat_is_known_by_its_values(pool: saltpan.Pool, tmp_path: Path, since: str) -> None:
-    """An upgrade deletes the records of appends, as the end of their day does."""
+@pytest.mark.parametrize("since", ["touched", "moved", "restored"])
+def test_an_append_by_order_is_made_only_where_it_says_it_starts(
+    pool: saltpan.Pool, tmp_path: Path, since: str
+) -> None:
     files, name = [day(tmp_path, n, n, n + 0.5, has_times=False) for n in (1, 2, 3)], "run"
-    for number, file in enumerate(files):
-        import_files(pool, [file], name, along="time", append=number > 0)
-    if since == "no records":
-        for record in pool.list(STAGING_PREFIX):
-            pool.delete(record)
-    elif since == "touched":
+    import_files(pool, files[:1], name, along="time", by="order")
+    how: dict[str, Any] = {"along": "time", "by": "order", "append": True}
+    for start, file in zip((2, 4), files[1:], strict=True):
+        import_files(pool, [file], name, start=start, **how)
+    if since == "touched":
         files[1].touch()
     elif since == "moved":
         pool.rename({"run": (name := "moved")})
@@ -87,29 +87,8 @@ def test_a_repeat_is_known_by_its_values(pool: saltpan.Pool, tmp_path: Path, sin
         back_up(pool, "run", tmp_path / "saved")
         restore_backup(pool, tmp_path / "saved", to="copy")
         (name,) = {each.rpartition("/")[0] for each in pool.list("copy")}
-    with pytest.raises(ValueError, match=r"already, from step 2 on.*`--start 6`"):
-        import_files(pool, files[1:2], name, along="time", append=True)
-    import_files(pool, files[1:2], name, along="time", append=True, start=6)
+    for start, refusal in {None: "`--start 6`", 2: "cannot start at step 2"}.items():
+        with pytest.raises(ValueError, match=refusal):
+            import_files(pool, files[1:2], name, start=start, **how)
+    import_files(pool, files[1:2], name, start=6, **how)
     assert stored(pool, name) == [1, 1.5, 2, 2.5, 3, 3.5, 2, 2.5]
-
-
-@pytest.mark.parametrize("dims", [("time", "x"), ("x", "time")])
-def test_only_steps_that_are_stored_are_taken_for_a_repeat(
-    pool: saltpan.Pool, tmp_path: Path, dims: tuple[str, str]
-) -> None:
-    random, model, refusals = np.random.default_rng(0), np.empty((0, 2)), 0
-    for number in range(25):
-        steps = random.choice([0, np.nan], (random.integers(1, 4), 2))
-        given = xr.Dataset({"v": (("time", "x"), steps)}).transpose(*dims)
-        given.to_netcdf(path := tmp_path / f"{number}.nc")
-        windows = (model[at : at + len(steps)] for at in range(len(model)))
-        if any(np.array_equal(each, steps[: len(each)], equal_nan=True) for each in windows):
-            with pytest.raises(ValueError, match="already"):
-                import_files(pool, [path], "run", along="time", append=True)
-            refusals += 1
-        else:
-            import_files(pool, [path], "run", along="time", append=number > 0)
-            model = np.concatenate([model, steps])
-    assert 5 < refusals < 22
-    found = np.moveaxis(pool.open("run/v")[:], dims.index("time"), 0)
-    assert np.array_equal(found, model, equal_nan=True)

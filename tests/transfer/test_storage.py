@@ -40,7 +40,7 @@ def test_thirty_years_in_chunks_of_one_record_go_in_and_out_within_the_cap(stand
     for command in (
         ("import", tmp_path / "in.nc", "first"),
         ("export", "first", tmp_path / "out.nc"),
-        ("import", tmp_path / "out.nc", "second", "--along", "time"),
+        ("import", tmp_path / "out.nc", "second", "--along=time", "--by=order"),
     ):
         stand_ins.command("exec", "--node", 0, "--", COMMAND, *command)
     np.testing.assert_array_equal(stand_ins.connect().open("second/bounds")[...], bounds)

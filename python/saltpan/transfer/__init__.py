@@ -61,7 +61,9 @@ def import_files(
     name: str,
     *,
     along: str | Sequence[str] = (),
+    by: str | Mapping[str, str] | None = None,
     from_name: Mapping[str, str] | None = None,
+    name_format: Mapping[str, str] | None = None,
     # Off by default, so that a name in use is an error. Use it to add later files to a dataset
     # without loading it all again; the gain was not measured. See journal/joining-files.md.
     append: bool = False,
@@ -101,12 +103,16 @@ def import_files(
         name: Each variable becomes the array `name/variable`.
         along: The dimension to join along, or several. One that the files lack is made. Tiles of
             FMS, MOM, NEMO and ROMS say where they lie, so their dimensions need not be named.
+        by: What tells one step from another, if not the dimension's coordinate: a variable, such
+            as "Times"; one with a format of `strptime`, such as "date:%d/%m/%Y"; or "order", if
+            the files just follow each other. With several dimensions, a mapping from those.
         from_name: For some of those dimensions, a regular expression that finds each file's place
             in its path, such as `{"member": "run([0-9]+)/"}`.
+        name_format: For some of those, the format of `strptime` in which that is a date.
         append: Add their steps to the end of the dataset that has that name, along the first
             dimension named, and add the variables that it lacks.
-        start: With `append`, the length that the dataset must have. Give it to append files whose
-            values it has already.
+        start: With `append`, the length that the dataset must have. An append by order needs it,
+            since nothing else would show a repeat.
         drop: Variables to leave out, by the names that they have in the files.
         rename: New names for variables and dimensions, such as `{"nav_lat": "nav_lat_u"}`.
         attrs: Attributes to read in place of the files' own, such as `{"temp": {"units": "K"}}`.
@@ -115,9 +121,9 @@ def import_files(
         recode: With `append`, stored variables to rewrite in a type that holds the files too.
         lossy: Variables whose values may be rounded, or become missing. Of one that all files
             should have alike, such as a grid, one file's is then taken for all.
-        overlap: Which file counts, in the order given, where two give different values for the same
-            step or cell. A stored dataset is the first.
-        allow_repeats: Take a time, or another label of the first dimension, more than once.
+        overlap: Which file counts, in the order given, where two give the same step, or different
+            values for the same cell. A stored dataset is the first.
+        allow_repeats: Like `by="order"`, for the dimension that an append would lengthen.
         allow_gaps: Let what no file gives read as missing.
         revision: The branch, tag or snapshot of an Icechunk repository, if not `main`.
         room_check: Raise `NoSpace` before copying if the quota or the flash is too small.
@@ -132,18 +138,19 @@ def import_files(
     files, name = [_existing(each).absolute() for each in paths], name.rstrip("/")
     if not files:
         raise ValueError("name at least one file to import")
-    if start is not None and not (append and along):
-        raise ValueError(
-            "`--start` says where an append is to start, so it needs `--append` and `--along`"
-        )
+    dims = _names(along)
+    if isinstance(by, str) and len(dims) != 1:
+        remedy = f"write `--by {dims[0]}={by}`" if dims else "add `--along`"
+        raise ValueError(f"`--by {by}` does not say which dimension it is for; {remedy}")
+    keys = {dims[0]: by} if isinstance(by, str) else by or {}
     drop, stack, recode, lossy = (tuple(sorted(_names(it))) for it in (drop, stack, recode, lossy))
     rules = Rules(
-        *(_names(along), append, from_name or {}, stack, recode, lossy),
-        *(overlap, allow_repeats, allow_gaps),
+        *(dims, keys, from_name or {}, name_format or {}, append, start),
+        *(stack, recode, lossy, overlap, allow_repeats, allow_gaps),
     )
-    labelled = {dim: rules.from_name.get(dim) for dim in rules.along}
+    labelled = {dim: rules.naming(dim) for dim in dims}
     reader = _formats.Reader(drop, rename or {}, attrs or {}, labelled, revision)
-    join = Join(pool, files, name, reader, rules, jobs, start, room_check)
+    join = Join(pool, files, name, reader, rules, jobs, room_check)
     if helper:
         join.help(executor)
         return []

@@ -32,7 +32,7 @@ ATTRS = (*CONVERTIBLE, *_MEANING)
 _CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
 _GREGORIAN_START_NS = 2299161 * 86400 * 10**9
 """1582-10-15. From then on, the standard calendar is the proleptic Gregorian one."""
-_DAILY = re.compile(r"midnight|noon|\bday\b|^\s*\d", re.IGNORECASE)
+_DAILY = re.compile(r"midnight|noon|\bday\b|^\s*\d\d(:\d\d|\d\d ?(Z|UTC|GMT))", re.IGNORECASE)
 _DATE = re.compile(r"(?<![\d:.])(?!0000 ?(?:Z|UTC|GMT))\d{4}|\d[-/.]\w+[-/.]\d")
 _UNITS_NS = {
     **{"days": 86400 * 10**9, "hours": 3600 * 10**9, "minutes": 60 * 10**9, "seconds": 10**9},
@@ -83,6 +83,12 @@ class Coding:
     def is_time(self) -> bool:
         """Whether the values count from a date, or from some event."""
         return self.dtype.kind in "iuf" and " since " in str(self.attrs.get("units"))
+
+    @property
+    def has_time_units(self) -> bool:
+        """Whether they are times or durations, of NumPy's types or by their units."""
+        is_duration = _cf.is_duration(str(self.attrs.get("units")))
+        return self.is_time or is_duration or self.dtype.kind in "mM"
 
     @property
     def has_a_date(self) -> bool:
@@ -226,6 +232,13 @@ class Coding:
             return np.zeros(raw.shape)
         last_bits_ns = 2 * np.spacing(abs(values)).astype(float) * self._clock[0]
         return np.where(values == np.rint(values), 0, last_bits_ns + 1000)
+
+    def resolution(self, raw: NDArray[Any]) -> float:
+        """The last bit of the largest of these floats, in the units of their `labels`."""
+        values, states = self._decode(raw)
+        largest = abs(values[(states == _VALID) & np.isfinite(values)]).max(initial=0)
+        bit = float(np.spacing(largest))
+        return max(bit * self._clock[0], 1000) if self._clock else bit
 
     def show(self, raw: NDArray[Any]) -> str:
         """One element, for a message."""

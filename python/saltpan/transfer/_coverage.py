@@ -11,7 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan.transfer._placing import Run
+from saltpan.transfer._axis import Run
 
 Box = tuple[tuple[int, int], ...]
 """A start and a stop along each of some axes."""

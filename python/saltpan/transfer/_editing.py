@@ -2,12 +2,14 @@
 
 import re
 from collections.abc import Mapping
-from typing import Any
+from datetime import datetime
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from saltpan import _cf
 from saltpan._dataset import Dataset, GroupMetadata, Variable
+from saltpan.transfer import _dates
 from saltpan.transfer._coding import RAW_ATTRS
 
 NAMING_COORDINATES = ("coordinates", "bounds", "climatology", "edges", "grid_mapping")
@@ -15,6 +17,58 @@ NAMING_COORDINATES = ("coordinates", "bounds", "climatology", "edges", "grid_map
 _NAMING = (*_cf.NAMING_VARIABLES, *_cf.HOLDING_POSITIONS, "edges", "cell_methods")
 _LABEL_LETTERS = 32
 """At least, so that a longer label can be appended."""
+_UNIX_TIME = {"units": "seconds since 1970-01-01", "calendar": "proleptic_gregorian"}
+
+
+class Naming(NamedTuple):
+    """How to find a file's place along a dimension in its path."""
+
+    dim: str
+    pattern: str
+    format: str | None
+
+    def text(self, source: str) -> str:
+        """What the pattern's group matches."""
+        dim, pattern, _ = self
+        try:
+            matches = [*re.finditer(pattern, source)]
+        except re.error as error:
+            raise ValueError(f"`--from-name {dim}=` takes a regular expression: {error}") from None
+        if any(map(_has_groups_apart, matches)):
+            raise ValueError(
+                f"the pattern {pattern!r} has several groups; give `--from-name {dim}=` one group "
+                "round all of the text that counts, and write any others as (?:...)"
+            )
+        found = {it[it.lastindex or 0] for it in matches} - {""}
+        if len(found) != 1:
+            raise ValueError(
+                f"the pattern {pattern!r} finds {sorted(found) or 'nothing'} in {source}; give "
+                f"`--from-name {dim}=` one that finds a single text in each path"
+            )
+        return found.pop()
+
+    def rank(self, source: str) -> tuple[Any, ...]:
+        """A whole number, or a date's fields. No other text has a sure order."""
+        text = self.text(source)
+        if not self.format and re.fullmatch("[0-9]+", text):
+            return (int(text),)
+        if date := _dates.parse(text, self.format):
+            return date
+        wanted = f"date like {self.format!r}" if self.format else "whole number or ISO date"
+        raise ValueError(
+            f"{text!r}, in {source}, is no {wanted}, so it cannot order the files; say how to read "
+            f"it, as in `--name-format {self.dim}=%b%Y`, or give the files in their order without "
+            "`--from-name`"
+        )
+
+    def label(self, source: str) -> tuple[int | str, dict[str, str]]:
+        """A coordinate's value and attributes. Digits are a number, and a format makes a time."""
+        if self.format:
+            year, month, day, hour, minute, second = self.rank(source)
+            since = datetime(year, month, day, hour, minute, int(second)) - datetime(1970, 1, 1)
+            return int(since.total_seconds()), dict(_UNIX_TIME)
+        text = self.text(source)
+        return int(text) if re.fullmatch("[0-9]{1,18}", text) else text, {}
 
 
 def rename(dataset: Dataset, names: Mapping[str, str]) -> None:
@@ -53,46 +107,26 @@ def set_attrs(dataset: Dataset, changes: Mapping[str, Mapping[str, Any]]) -> Non
                 owners[path][key] = _raw(value, variables[path]) if is_raw else value
 
 
-def add_label(dataset: Dataset, dim: str, source: str, pattern: str | None) -> None:
+def add_label(dataset: Dataset, dim: str, source: str, naming: Naming | None) -> None:
     """If the file lacks the dimension, make a scalar coordinate of its name or its attribute."""
     if any(each.axis(dim) is not None for each in dataset.variables):
         return
     root = dataset.groups.setdefault("", GroupMetadata())
     if any(each.path == dim for each in dataset.variables):
-        if pattern:
+        if naming:
             raise ValueError(
                 f"{source} has a variable {dim!r}; leave out `--from-name` to place it by that, or "
                 "give the dimension another name"
             )
         return
-    label = np.asarray(label_in_name(source, dim, pattern) if pattern else root.attrs.get(dim))
+    value, attrs = naming.label(source) if naming else (root.attrs.get(dim), {})
+    label = np.asarray(value)
     if label.size == 1 and label.dtype.kind in "iufU":
-        if not pattern:
+        if not naming:
             del root.attrs[dim]
         if label.dtype.kind == "U":
             label = label.astype(np.result_type(label, f"U{_LABEL_LETTERS}"))
-        dataset.variables.append(Variable(dim, (), (), label.dtype, {}, label.reshape(())))
-
-
-def label_in_name(source: str, dim: str, pattern: str) -> int | str:
-    """What the pattern's group matches in a file's path. Digits are a number."""
-    try:
-        matches = [*re.finditer(pattern, source)]
-    except re.error as error:
-        raise ValueError(f"`--from-name {dim}=` takes a regular expression: {error}") from None
-    if any(map(_has_groups_apart, matches)):
-        raise ValueError(
-            f"the pattern {pattern!r} has several groups; give `--from-name {dim}=` one group "
-            "round all of the text that counts, and write any others as (?:...)"
-        )
-    found = {it[it.lastindex or 0] for it in matches} - {""}
-    if len(found) != 1:
-        raise ValueError(
-            f"the pattern {pattern!r} finds {sorted(found) or 'nothing'} in {source}; give "
-            f"`--from-name {dim}=` one that finds a single text in each path"
-        )
-    text = found.pop()
-    return int(text) if re.fullmatch(r"[0-9]{1,18}", text) else text
+        dataset.variables.append(Variable(dim, (), (), label.dtype, attrs, label.reshape(())))
 
 
 def _has_groups_apart(match: re.Match[str]) -> bool:
@@ -108,6 +142,8 @@ def _attrs_by_path(dataset: Dataset) -> dict[str, dict[str, Any]]:
 
 
 def _raw(value: Any, variable: Variable) -> Any:
+    if variable.dtype.kind in "SU" and np.asarray(value).dtype.kind in "iuf":
+        raise ValueError(f"{variable.path!r} holds text; give {value!r} as `NAME:text=VALUE`")
     raw = np.array(value, variable.dtype)[()]
     if variable.dtype.kind in "iu" and np.asarray(value).dtype.kind == "f" and np.any(raw != value):
         raise ValueError(f"{variable.path!r} holds {variable.dtype}, which cannot be {value!r}")

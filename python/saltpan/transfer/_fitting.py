@@ -1,18 +1,18 @@
 """Whether the sources mean the same by each variable, and which dimensions it gets. No I/O."""
 
-import re
 import shlex
 import warnings
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import product
 from typing import Any
 
 import numpy as np
 
 from saltpan import _cf
 from saltpan._encoding import decode_attrs
+from saltpan.transfer._axis import Axis, Run
 from saltpan.transfer._coding import CONVERTIBLE, Coding, same
-from saltpan.transfer._placing import Axis, Run
 from saltpan.transfer._rules import Rules
 from saltpan.transfer._survey import Form, Summary
 
@@ -140,27 +140,34 @@ def check_loose_bounds(
 ) -> None:
     """Raises `ValueError` if times are converted, and what may be their bounds would not be."""
     forms = {path: [sources[it[0]].forms[path] for it in sets] for path, sets in holders.items()}
-    for dim, time in ((dim, path) for dim, axis in axes.items() for path in axis.label_paths):
-        has_bounds = any(all(it.bounds_of == time for it in each) for each in forms.values())
-        if has_bounds or len({form.coding._clock for form in forms[time]}) == 1:
+    for dim, time in product(axes, forms):
+        first = forms[time][0]
+        is_along = first.dims == (dim,) or time in sources[holders[time][0][0]].labels.get(dim, ())
+        if not is_along or len({form.coding._clock for form in forms[time]}) == 1:
             continue
+        has_bounds = any(all(it.bounds_of == time for it in each) for each in forms.values())
+        edges = str(decode_attrs(first.description).get("edges"))
         for path in (it for it in forms if it not in rules.lossy):
-            if any(_may_be_bounds(path, form, dim) for form in forms[path]):
+            name, loose = path.rpartition("/")[2], [it for it in forms[path] if _is_loose(it)]
+            if any(name == edges or (not has_bounds and _is_pairs(name, it, dim)) for it in loose):
                 raise ValueError(
                     f"the files count {time!r} in different units, and nothing says whether "
-                    f"{path!r} holds its bounds; if so pass `--attr {time}:bounds="
-                    f"{path.rpartition('/')[2]}`, or keep its numbers with `--lossy {path}`"
+                    f"{path!r} holds its bounds; if so pass `--attr {time}:bounds={name}`, or keep "
+                    f"its numbers with `--lossy {path}`"
                 )
 
 
-def _may_be_bounds(path: str, form: Form, dim: str) -> bool:
-    if form.bounds_of or form.dims[:-1] not in ((), (dim,)) or form.shape[-1:] != (2,):
-        return False
-    if form.dims == (path.rpartition("/")[2],):
-        return False
-    if (units := form.coding.attrs.get("units")) is None:
-        return bool(re.search("bnd|bound", path, re.IGNORECASE))
-    return dim not in form.dims[-1:] and _cf.is_duration(str(units))
+def _is_loose(form: Form) -> bool:
+    """Whether it may count from a date that it does not name."""
+    units = form.coding.attrs.get("units")
+    is_number = form.coding.dtype.kind in "iuf" and not form.bounds_of
+    return is_number and (not units or _cf.is_duration(str(units)))
+
+
+def _is_pairs(name: str, form: Form, dim: str) -> bool:
+    """Whether it has two numbers for each step."""
+    others = [n for each, n in zip(form.dims, form.shape, strict=True) if each != dim]
+    return others == [2] and form.dims != (name,)
 
 
 def warn_of_descriptions(sources: Sequence[Summary], holders: Holders) -> None:
@@ -231,7 +238,7 @@ def _varies_along(path: str, files: Sequence[Summary], axis: Axis) -> bool:
         return True
     if form.dims or path in first.labels.get(path.rpartition("/")[2], ()):
         return False
-    if form.coding.is_time and any(each.may_be_times for each in first.labels[dim].values()):
+    if form.coding.is_time and any(each.are_times for each in first.labels[dim].values()):
         return True
     values = {
         (frozenset(it.forms), it.checksums[path], it.forms[path].coding)

@@ -31,8 +31,8 @@ class Reader:
     drop: Collection[str] = ()
     rename: Mapping[str, str] = field(default_factory=dict)
     attrs: Mapping[str, Mapping[str, Any]] = field(default_factory=dict)
-    labelled: Mapping[str, str | None] = field(default_factory=dict)
-    """Dimensions that a file may lack, each with the pattern that finds its label in the path."""
+    labelled: Mapping[str, _editing.Naming | None] = field(default_factory=dict)
+    """Dimensions that a file may lack, each with the way to find its label in the path."""
     revision: str | None = None
     """Which branch, tag or snapshot of an Icechunk repository to read."""
 
@@ -50,8 +50,8 @@ class Reader:
         with _reader_of(kind).reading(path, self.drop, *snapshot) as dataset:
             _editing.rename(dataset, self.rename)
             _editing.set_attrs(dataset, self.attrs)
-            for dim, pattern in self.labelled.items():
-                _editing.add_label(dataset, dim, str(path), pattern)
+            for dim, naming in self.labelled.items():
+                _editing.add_label(dataset, dim, str(path), naming)
             for each in dataset.variables:
                 each.fill_value = missing_element(each.dtype, each.attrs)
             yield dataset

@@ -3,10 +3,15 @@
 import itertools
 import warnings
 from collections import defaultdict
+from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
+
 from saltpan.transfer._arrangement import Arrangement
+from saltpan.transfer._axis import Axis
 from saltpan.transfer._coverage import Box, Cover
+from saltpan.transfer._survey import Summary
 
 _ALLOW = "pass `--allow-gaps`, and it will read as missing"
 
@@ -27,6 +32,29 @@ def check(arrangement: Arrangement) -> None:
         if arrangement.cover_of[dim].gap() is not None:
             problem = f"no file gives a part of the coordinate {dim!r}, which reads as missing"
             warnings.warn(problem, stacklevel=1)
+
+
+def warn_of_jumps(sources: Sequence[Summary], axis: Axis) -> None:
+    """Of a span of time between two files that is much longer than any within one, and most others.
+
+    Of a stored dataset's steps, only the last counts.
+    """
+    times, owners = np.full(axis.length, np.nan), np.zeros(axis.length, np.int32)
+    for runs, number in {it: n for n, it in reversed([*enumerate(axis.runs)]) if it}.items():
+        labels = sources[number].labels.get(axis.dim, {}).get(axis.key or "")
+        if not (labels and labels.is_numeric and labels.are_times):
+            return
+        for start, stop, offset in runs:
+            times[start:stop] = labels.numbers.real[offset : offset + stop - start]
+            owners[start:stop] = number
+    first = max(0, sources[0].sizes.get(axis.dim, 0) * sources[0].is_stored - 1)
+    spans, owners = abs(np.diff(times[first:])), owners[first:]
+    if len(spans) < 2:
+        return
+    usual = spans[np.diff(owners) == 0].max(initial=np.quantile(spans, 0.5, method="lower"))
+    for at in np.flatnonzero(spans > 1.75 * usual)[:1]:
+        between = " and ".join(sources[number].source for number in owners[at : at + 2])
+        warnings.warn(f"{axis.key} jumps between {between}; is a file missing?", stacklevel=1)
 
 
 def _tiles_in_sets(arrangement: Arrangement) -> dict[int, int]:

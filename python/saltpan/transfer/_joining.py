@@ -29,15 +29,7 @@ from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
-from saltpan.transfer import (
-    _choosing,
-    _decomposition,
-    _inheriting,
-    _planning,
-    _repeats,
-    _room,
-    _tasks,
-)
+from saltpan.transfer import _choosing, _decomposition, _inheriting, _planning, _room, _tasks
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Coding, InexactError
 from saltpan.transfer._copying import (
@@ -61,6 +53,8 @@ _CHECKED_FILES = 8, 64
 """How many a process is given at once. Within those bounds, a few processes share the work."""
 _COMPARED_BYTES = 4 << 20
 _LEADER_WAIT_S = 30
+_Flag = tuple[Transaction[Any], Transaction[Any]]
+"""A write and a read of a task's byte. As an update, Dask could not run the task again."""
 
 
 @dataclass
@@ -73,7 +67,6 @@ class Join:
     reader: Reader
     rules: Rules
     jobs: int
-    start: int | None = None
     checks_room: bool = True
 
     def lead(self, executor: Executor | None, progress: bool) -> list[str]:
@@ -130,10 +123,10 @@ class Join:
         stored = _dataset.read(snapshot, self.name)
         if self.name not in snapshot:
             stored.variables += _inheriting.inherited(stored, [snapshot[at] for at in outer], files)
-        old = Summary.of(repr(self.name), stored, self.rules.along, is_stored=True)
-        if receipts.is_appended(old, files, self.start, partial(self._are_stored, stored)):
+        old = Summary.of(repr(self.name), stored, self.rules, is_stored=True)
+        if receipts.is_appended(old, files, partial(self._are_stored, stored)):
             return [path for path, form in old.forms.items() if old.sizes.keys() & form.dims]
-        plan = self._plan([old, *files], [stored, *self.paths], mapper, receipts.is_repeat_meant)
+        plan = self._plan([old, *files], [stored, *self.paths], mapper)
         assert plan.append
         if self.name in snapshot and any(it.path not in old.forms for it in plan.layout.variables):
             raise ValueError(
@@ -146,17 +139,10 @@ class Join:
         return [*arrays]
 
     def _plan(
-        self,
-        sources: Sequence[Summary],
-        inputs: Sequence[Path | Dataset],
-        mapper: MapFunction,
-        may_repeat: bool = False,
+        self, sources: Sequence[Summary], inputs: Sequence[Path | Dataset], mapper: MapFunction
     ) -> Plan:
-        _planning.warn_of_new_dims(sources, self.rules.along)
         arrangement = Arrangement(sources, self.rules)
         _planning.check(arrangement, inputs, self.reader, mapper)
-        if not may_repeat:
-            _repeats.check(arrangement, self.reader, inputs)
         return _planning.plan(arrangement, inputs, self.reader, mapper)
 
     def _fill(
@@ -211,7 +197,7 @@ class Join:
         """Equal for the same command. Every helper works it out, so it looks into no store."""
         files = [(str(p.resolve()), p.stat().st_size, p.stat().st_mtime_ns) for p in self.paths]
         # A flag that only lets the files pass a check leaves it the same append.
-        rules = replace(self.rules, allow_repeats=False, allow_gaps=False)
+        rules = replace(self.rules, start=None, allow_gaps=False)
         command = (self.name, rules, self.reader, os.getuid(), files)
         return hashlib.sha256(repr(command).encode()).hexdigest()[:32]
 
@@ -233,7 +219,7 @@ class Join:
         for path in self.paths:
             before = self.reader.fingerprint(path)
             with self.reader.open(path) as dataset:
-                summaries.append(intern(Summary.of(str(path), dataset, self.rules.along)))
+                summaries.append(intern(Summary.of(str(path), dataset, self.rules)))
             summaries[-1].fingerprint = before
         return summaries
 
@@ -288,25 +274,27 @@ class Join:
         done, tasks, ends = (stage.open(f"{stage.home}/{it}") for it in ("done", "tasks", "ends"))
         staged, offsets = stage.read(), ends[:].tolist()
         left = np.flatnonzero(done[:] == 0).tolist()
-        flags = [done.update(n, timeout=timeout) for n in left]
+        flags = [(done.write(n, timeout=timeout), done.read(n)) for n in left]
         text = tasks[:].tobytes()
         texts = [text[offsets[n] : offsets[n + 1]] for n in left]
         return mapper(partial(Join._do_task, replace(self, paths=()), staged), flags, texts)
 
-    def _do_task(self, staged: Dataset, flag: Transaction[Any], text: bytes) -> None:
-        """Copy all that a task names, and set its flag, in one transaction."""
+    def _do_task(self, staged: Dataset, flag: _Flag, text: bytes) -> None:
+        """Copy all that a task names, and set its flag, in one transaction. It may be run again."""
         task, arrays = Task.decode(text), {each.path: each.data for each in staged.variables}
         if not all(each.path in arrays for each in task.writes):
             raise NotFound("the import's hidden arrays have been published or deleted")
         ranges = [arrays[each.path].write(slices_of(each.box) or ...) for each in task.writes]
+        setting, reading = flag
         with contextlib.ExitStack() as stack:
             try:
-                transaction = stack.enter_context(self.pool.transaction(flag, *ranges).copying())
+                declared = self.pool.transaction(setting, *ranges, reading)
+                transaction = stack.enter_context(declared.copying())
             except Unavailable:
-                if flag._timeout is None:
+                if setting._timeout is None:
                     raise
                 return
-            transaction.read_into(is_done := np.zeros(1, "u1"))
+            transaction.read_into(is_done := np.zeros(1, "u1"), range=len(ranges) + 1)
             if not is_done[0]:
                 self._copy((transaction, staged, task), task.first)
                 transaction.write_from([1])

@@ -2,20 +2,21 @@
 
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import partial
+from functools import cache, partial
 from itertools import chain, takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from saltpan._dataset import Dataset
 from saltpan.transfer._arrangement import Arrangement
+from saltpan.transfer._axis import Axis, Run
 from saltpan.transfer._coding import Likeness
 from saltpan.transfer._copying import tile_shape, tiles
 from saltpan.transfer._coverage import Box, Piece
 from saltpan.transfer._fitting import misfit
 from saltpan.transfer._formats import Reader
+from saltpan.transfer._keys import order_flag, repeat_error
 from saltpan.transfer._mosaic import OpenFiles, inside, shape_of
-from saltpan.transfer._placing import repeat_error
 
 MapFunction = Callable[..., Iterable[Any]]
 """`map`, or an executor's."""
@@ -39,10 +40,10 @@ def check(
 ) -> None:
     """Reads what overlaps, and raises `ValueError` if it differs. `inputs` are the sources."""
     comparisons = sorted(_comparisons(arrangement), key=lambda it: it.unused.source)
-    rounded, repeated = set(), None
-    # Another grid explains why files repeat a step, so that is looked for first.
-    for is_fixed in (True, False):
-        chosen = [it for it in comparisons if _is_fixed(arrangement, it) == is_fixed]
+    rounded = set()
+    # Another grid explains why files repeat a step, and so does another time, so those come first.
+    for stage in range(3):
+        chosen = [it for it in comparisons if _stage(arrangement, it) == stage]
         batches = [*_batches(chosen)]
         needed = [{n: inputs[n] for it in batch for n in _sources(it)} for batch in batches]
         found = chain.from_iterable(mapper(partial(_compare_all, reader), needed, batches))
@@ -51,15 +52,73 @@ def check(
                 raise _refusal(arrangement, each, detail)
             if likeness == Likeness.ROUNDED:
                 rounded.add(each.path)
-            repeated = repeated or _repeated_step(arrangement, each)
-        if is_fixed and not arrangement.rules.overlap:
-            _check_each_adds_something(arrangement)
+        if stage == 1:
+            dropped = _check_repeats(arrangement)
     if rounded:
         names = ", ".join(sorted(rounded))
         problem = f"the files' {names} differ by round-off; keeping the first in the widest type"
         warnings.warn(problem, stacklevel=1)
-    if repeated:
-        warnings.warn(f"{repeated}, with the same values; such steps are kept once", stacklevel=1)
+    if dropped:
+        warnings.warn(dropped, stacklevel=1)
+
+
+def _stage(arrangement: Arrangement, comparison: _Comparison) -> int:
+    if _is_fixed(arrangement, comparison):
+        return 0
+    return 1 if _labelled_dim(arrangement, comparison) else 2
+
+
+def _labelled_dim(arrangement: Arrangement, comparison: _Comparison) -> str | None:
+    """The dimension along which it has times or text beside the key, and so may refuse a merge."""
+    form = arrangement.form(comparison.path)._replace(dims=comparison.dims)
+    is_label = form.coding.is_time or form.coding.dtype.kind in "MSU"
+    for axis in (arrangement.axes[dim] for dim in comparison.joined):
+        is_along = form.may_be_a_key(axis.dim) or (is_label and axis.has_steps)
+        if is_along and axis.key not in (None, comparison.path):
+            return axis.dim
+    return None
+
+
+def _check_repeats(arrangement: Arrangement) -> str | None:
+    """Raises `ValueError` for steps out of order, or dropped unasked. Else says how many are."""
+    sources, rules = arrangement.sources, arrangement.rules
+    for axis in (each for each in arrangement.axes.values() if each.disorder):
+        raise ValueError(axis.disorder)
+    spans, example = set(), ""
+    for axis, unused, used, run in _repeats(arrangement):
+        if axis.doubt or not rules.overlap:
+            pair = (sources[number] for number in sorted([unused, used]))
+            raise repeat_error(axis, rules, axis.show(run.start, sources), *pair)
+        spans.add((unused, run.offset, run.offset + run.stop - run.start))
+        example = example or f"{axis.show(run.start, sources)} of {sources[unused].source}"
+    if not rules.overlap:
+        _check_each_adds_something(arrangement)
+    count, ends = 0, dict[int, int]()
+    for number, start, stop in sorted(spans):
+        count += max(0, stop - max(start, end := ends.get(number, 0)))
+        ends[number] = max(end, stop)
+    steps = f"{count} repeated step{'s' * (count > 1)}"
+    return f"`--overlap {rules.overlap}` drops {steps}, such as {example}" if count else None
+
+
+def _repeats(arrangement: Arrangement) -> Iterator[tuple[Axis, int, int, Run]]:
+    """The steps that two sources of the same variables give: the unused source, and the used."""
+    sources, axes = arrangement.sources, arrangement.axes
+    data = cache(lambda n: {at for at, it in sources[n].forms.items() if not it.is_coordinate})
+    for cover in arrangement.covers:
+        if all(arrangement.form(path).is_coordinate for path in cover.paths):
+            continue
+        for unused, used in cover.overlaps:
+            one, other = pair = min(unused.source, used.source), max(unused.source, used.source)
+            is_stored = sources[one].is_stored
+            is_same = data(one) >= data(other) if is_stored else data(one) == data(other)
+            if not (is_same and _meet(arrangement, pair)):
+                continue
+            differing = {dim for dim, it in axes.items() if it.runs[one] != it.runs[other]}
+            for dim, run in zip(cover.dims, unused.runs, strict=True):
+                if axes[dim].has_steps and (is_stored or not differing or dim in differing):
+                    yield axes[dim], unused.source, used.source, run
+                    break
 
 
 def _sources(comparison: _Comparison) -> tuple[int, int]:
@@ -97,7 +156,9 @@ def _is_settled(arrangement: Arrangement, comparison: _Comparison) -> bool:
     if rounded := _rounded(arrangement, comparison):
         return path in rounded
     if _is_one_series(arrangement, comparison):
-        return bool(rules.overlap)
+        return (
+            path in rules.lossy if _labelled_dim(arrangement, comparison) else bool(rules.overlap)
+        )
     return path in rules.lossy
 
 
@@ -134,10 +195,10 @@ def _rounded(arrangement: Arrangement, comparison: _Comparison) -> list[str]:
     return [path for dim in comparison.joined for path in arrangement.axes[dim].rounded]
 
 
-def _meet(arrangement: Arrangement, comparison: _Comparison) -> bool:
+def _meet(arrangement: Arrangement, sources: tuple[int, int]) -> bool:
     """Whether the two overlap along every dimension, and not only along the variable's own."""
     for axis in arrangement.axes.values():
-        ours, theirs = (axis.runs[number] for number in _sources(comparison))
+        ours, theirs = (axis.runs[number] for number in sources)
         pairs = ((a, b) for a in ours or () for b in theirs or ())
         if ours and theirs and not any(a.start < b.stop and b.start < a.stop for a, b in pairs):
             return False
@@ -184,9 +245,9 @@ def _compare(files: OpenFiles, comparison: _Comparison) -> tuple[Likeness, str]:
 
 
 def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> ValueError:
-    path, lead, rules = comparison.path, arrangement.lead, arrangement.rules
+    path, rules = comparison.path, arrangement.rules
     earlier, later = (arrangement.sources[number] for number in _sources(comparison))
-    is_shared = not comparison.is_grid or _meet(arrangement, comparison)
+    is_shared = not comparison.is_grid or _meet(arrangement, _sources(comparison))
     if is_shared and _is_one_series(arrangement, comparison):
         place = arrangement.show(comparison.joined, [at for at, _ in comparison.used.box])
         for label in _rounded(arrangement, comparison):
@@ -194,9 +255,14 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
                 f"once {label!r} is rounded, {later.source} has {place} of {earlier.source}, and "
                 f"other values of {path!r} there ({detail}); pass `--recode {label}` instead"
             )
-        if lead in comparison.joined and not _is_a_halo(arrangement, comparison):
-            other = f", and its {path!r} has other values there ({detail})"
-            return repeat_error(later.source, place, earlier.source, other)
+        if dim := _labelled_dim(arrangement, comparison):
+            keys = [rules.by_flag(dim, path)] * later.forms[path].may_be_a_key(dim)
+            by = " or ".join([*keys, order_flag(earlier, dim, rules)])
+            return ValueError(
+                f"{later.source} repeats {place} of {earlier.source}, but its {path!r} differs "
+                f"({detail}); if they are different steps, pass {by}; if it only says when they "
+                f"were written, or the like, pass `--drop {path}`, or `--lossy {path}` to keep one"
+            )
         return ValueError(
             f"{later.source} and {earlier.source} both give {path!r} from {place} on, and differ "
             f"({detail}); pass `--overlap first` or `--overlap last` to say which one counts"
@@ -212,22 +278,6 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
             remedies.append("say which dimension to join along, such as `--along time`")
     problem = f"has other values ({detail})"
     return misfit(later, earlier, path, problem, *remedies, may_be_lossy=True)
-
-
-def _is_a_halo(arrangement: Arrangement, comparison: _Comparison) -> bool:
-    one, other = _sources(comparison)
-    differing = {dim for dim, it in arrangement.axes.items() if it.runs[one] != it.runs[other]}
-    is_stored = arrangement.sources[one].is_stored
-    return bool(differing) and arrangement.lead not in differing and not is_stored
-
-
-def _repeated_step(arrangement: Arrangement, comparison: _Comparison) -> str | None:
-    lead = arrangement.lead
-    if lead not in comparison.joined or comparison.is_grid or _is_a_halo(arrangement, comparison):
-        return None
-    earlier, later = (arrangement.sources[number].source for number in _sources(comparison))
-    start = comparison.used.runs[comparison.joined.index(lead)].start
-    return f"{later} repeats {arrangement.show([lead], [start])} of {earlier}"
 
 
 def _check_each_adds_something(arrangement: Arrangement) -> None:
@@ -251,5 +301,5 @@ def _check_each_adds_something(arrangement: Arrangement) -> None:
             is_alike = all(each.runs[earlier] == each.runs[number] for each in others)
             other = sources[earlier]
             if (is_alike or other.is_stored) and other.forms.keys() >= source.forms.keys():
-                step, first = runs[0].start, sources[next(having(runs[0].start))]
-                raise repeat_error(source.source, axis.show(step, sources), first.source)
+                step, first = axis.show(runs[0].start, sources), next(having(runs[0].start))
+                raise repeat_error(axis, arrangement.rules, step, sources[first], source)

@@ -1,76 +1,22 @@
 """Where each file lies along each dimension that is joined. No I/O.
 
-A dimension is placed by the first of these that the files have: their model's attributes, their
-names if the user has given a pattern, their labels, or else their order. Whatever gives the order,
-equal times are one step.
+A model's attributes place its tiles. Any other dimension has one key (`_keys`), unless the user has
+said that the files follow each other: in the order given, or in that of their names.
 """
 
-import contextlib
 import os
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field, replace
-from itertools import accumulate, pairwise
-from typing import Any, NamedTuple
+from dataclasses import replace
+from itertools import accumulate
+from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
-from saltpan import _cf
-from saltpan.transfer import _labels, _ranking
-from saltpan.transfer._coding import InexactError
-from saltpan.transfer._editing import label_in_name
-from saltpan.transfer._labels import Labels
-from saltpan.transfer._ranking import MISSING, Ranks
-from saltpan.transfer._rules import Rules
+from saltpan.transfer import _keys
+from saltpan.transfer._axis import Axis, Run, Runs
+from saltpan.transfer._editing import Naming
+from saltpan.transfer._rules import ORDER, Rules
 from saltpan.transfer._survey import Summary
-
-
-class Run(NamedTuple):
-    """Consecutive positions of the dataset, which a source has from its own `offset` on."""
-
-    start: int
-    stop: int
-    offset: int
-
-    def clipped(self, start: int, stop: int) -> "Run":
-        """The part of it between two positions. It is empty unless its start is before its stop."""
-        start = max(start, self.start)
-        return Run(start, min(stop, self.stop), self.offset + start - self.start)
-
-
-Runs = tuple[Run, ...] | None
-"""Those of one source along one dimension. `None` if it has no place along that."""
-
-
-@dataclass
-class Axis:
-    """One dimension along which sources are joined."""
-
-    dim: str
-    length: int
-    runs: list[Runs]
-    """For each source."""
-    is_tiled: bool = False
-    """Whether a model's attributes gave the places."""
-    label_paths: list[str] = field(default_factory=list)
-    """The variables that tell one step from another, if all the sources have such."""
-    shows_repeats: bool = False
-    """Whether labels gave every step its place, so that one which comes twice has one place."""
-    rounded: list[str] = field(default_factory=list)
-    """Those of the labels that `--lossy` changes, so that different steps may look the same."""
-    ranks: Mapping[int, int] = field(default_factory=dict)
-    """The order of the sources, by their numbers, if it is that of their names."""
-
-    def show(self, position: int, sources: Sequence[Summary]) -> str:
-        """A position, for a message."""
-        for source, runs in zip(sources, self.runs, strict=True):
-            for run in runs or () if self.label_paths else ():
-                if run.start <= position < run.stop:
-                    labels = source.labels[self.dim][path := self.label_paths[0]]
-                    return f"{path} {labels.show(position - run.start + run.offset)}"
-        return f"{self.dim} number {position}"
 
 
 def tiled_dims(sources: Sequence[Summary]) -> list[str]:
@@ -101,184 +47,83 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
     misplaced = {each.tile.problem: each.source for each in sources if each.tile.problem}
     for problem, source in misplaced.items() if tiled or len(misplaced) > 1 else ():
         raise ValueError(f"{source} cannot be placed: {problem}")
+    if not tiled:
+        _check_is_the_stored_tile(sources)
     axes = {dim: _by_attributes(sources, dim) for dim in tiled}
-    unlabelled, by_labels = {}, False
+    is_alone, in_order = len({*rules.along, *tiled}) == 1, {}
     for dim in (each for each in rules.along if each not in tiled):
         lengths = _lengths(sources, dim)
-        placed = [each for each, n in zip(sources, lengths, strict=True) if n is not None]
-        paths = _identifying(placed, dim)
-        if dim == lead and not rules.allow_repeats:
-            _check_times_agree(placed, dim)
-        is_series = len(rules.along) + len(tiled) == 1 and (
-            len({_variables_along(each, dim) for each in placed if not each.is_stored}) == 1
-        )
-        named = None
-        if dim in rules.from_name and any(dim in it.sizes and not it.is_stored for it in placed):
-            named = _by_names(sources, lengths, dim, rules.from_name[dim], dim == lead)
-        has_labels = bool(paths) and (
-            not named or _are_one_clock(sources, named.ranks, dim, paths[0])
-        )
-        may_count_on = False
-        if paths and named and dim == lead and not has_labels:
-            ranked = sorted(named.ranks, key=named.ranks.__getitem__)
-            in_order = [it for it in placed if it.is_stored] + [sources[it] for it in ranked]
-            may_count_on = _counts_on(in_order, dim, paths[0], is_series=is_series)
-            if not (may_count_on or rules.allow_repeats) and is_series:
-                _check_is_no_restart(in_order, dim, paths[0])
-        axis = None
-        if (has_labels or may_count_on) and not (rules.allow_repeats and dim == lead):
-            ranks = named.ranks if named else {}
-            columns, rounded = _as_stored(sources, lengths, dim, paths, rules)
-            axis = _by_labels(sources, columns, dim, ranks, is_series=is_series)
-            axis = axis and replace(axis, label_paths=paths, rounded=rounded)
-        if axis:
-            axes[dim] = axis
-            by_labels |= dim == lead
-            if named and axis.length < named.length and len({*rules.along, *tiled}) > 1:
-                raise ValueError(
-                    f"the files' names put them at new steps of {dim!r}, and their times repeat; "
-                    "pass `--allow-repeats` to go by the names, or leave out `--from-name`"
-                )
-            if named and may_count_on and axis.length < named.length and not rules.overlap:
-                raise ValueError(
-                    f"{paths[0]!r} has no date, and repeats from file to file; if those are the "
-                    "same steps, pass `--overlap last` or `--overlap first`, and if it counts "
-                    "within each file, `--allow-repeats`"
-                )
-            if not rules.overlap:
-                _check_steps_come_once(sources, axis, is_series=is_series)
-        elif named:
-            axes[dim] = named
+        placed = {n: each for n, each in enumerate(sources) if lengths[n] is not None}
+        files = {n: each for n, each in placed.items() if not each.is_stored}
+        naming = rules.naming(dim)
+        is_by_order = rules.by.get(dim) == ORDER or (rules.allow_repeats and dim == lead)
+        # Along a new dimension the names are labels, which need have no order.
+        is_named = any(dim in each.sizes for each in files.values())
+        ranks = _name_ranks(files, naming) if naming and is_named else {}
+        key = None if is_by_order else _keys.find(placed, dim, rules, is_named=bool(ranks))
+        if key:
+            is_series = is_alone and len({_variables_along(it, dim) for it in files.values()}) == 1
+            axis = Axis(dim, 0, [None] * len(sources), key=key, ranks=ranks)
+            axes[dim] = _keys.place(axis, placed, rules, is_lead=dim == lead, is_series=is_series)
+            if ranks and not axis.doubt:
+                axis.doubt = _doubt_of_names(axis, placed, rules, is_alone=is_alone)
+        elif ranks:
+            axes[dim] = _by_names(sources, lengths, dim, ranks, dim == lead)
         else:
-            unlabelled[dim] = lengths, paths
-            continue
-        axes[dim].label_paths = paths
-    if len(unlabelled) > 1:
+            in_order[dim] = lengths
+    if len(in_order) > 1:
         raise ValueError(
-            f"nothing in the files says where they lie along {' and '.join(unlabelled)}, "
-            "and their order can settle only one dimension; take the others from their names, as "
-            f"in `--from-name '{next(iter(unlabelled))}=_([0-9]+)[.]nc'`"
+            f"the files' order can settle only one of {' and '.join(in_order)}; take the others "
+            f"from their names, as in `--from-name '{next(iter(in_order))}=_([0-9]+)[.]nc'`"
         )
-    for dim, (lengths, paths) in unlabelled.items():
+    for dim, lengths in in_order.items():
         axes[dim] = _by_order(sources, lengths, dim, [*axes.values()], dim == lead)
-        axes[dim].label_paths = paths
-    if rules.overlap and len(sources) > 1 and len(axes) == 1 and lead and not by_labels:
-        why = "`--allow-repeats` keeps them all" if rules.allow_repeats else "no label says so"
-        raise ValueError(
-            f"`--overlap` needs to know which steps along {lead!r} are the same, and {why}; leave "
-            "it out, and give only the files whose steps are to be added"
-        )
-    is_appended = (
-        sources[0].is_stored and lead and axes[lead].length > sources[0].sizes.get(lead, 0)
-    )
-    if rules.overlap and is_appended and not (by_labels or rules.allow_repeats):
-        raise ValueError(
-            f"no label says which steps along {lead!r} the dataset has already, so `--overlap` can "
-            "only settle shared cells; if all the steps are new, add `--allow-repeats`"
-        )
+    if lead and not axes[lead].key:
+        _check_by_order(sources, axes[lead], rules, is_alone=is_alone)
     return axes
 
 
-def repeat_error(later: str, step: str, earlier: str, detail: str = "") -> ValueError:
-    """The refusal of a step that two sources have."""
-    return ValueError(
-        f"{later} repeats {step} of {earlier}{detail}; pass `--overlap last` or `--overlap first` "
-        "to say which one counts, `--allow-repeats` to keep both, or for an ensemble add "
-        "`--along member`"
-    )
-
-
-def _identifying(sources: Sequence[Summary], dim: str) -> list[str]:
-    """Like `_labels.identifying`, but without a counter of each file's steps, if times will do."""
-    paths = _labels.identifying([each.labels[dim] for each in sources], dim)
-    if len(paths) < 2 or len(sources) < 2:
-        return paths
-    *times, last = paths
-    counters = {each.labels[dim][last] for each in sources if not each.is_stored}
-    is_counter = _start_alike(sources, dim, last) and all(
-        it.is_numeric and not it.has_dates and (it.raw[1:] > it.raw[:-1]).all() for it in counters
-    )
-    columns = {tuple(each.labels[dim][path] for path in times) for each in sources}
-    steps = (_ranking.of_steps([each])[0] for each in columns)
-    if is_counter and all(MISSING not in it and _ranking.firsts(it).all() for it in steps):
-        return times
-    return paths
-
-
-def _check_times_agree(sources: Sequence[Summary], dim: str) -> None:
-    stored = sum(each.is_stored for each in sources)
-    if found := _labels.disagreeing([each.labels[dim] for each in sources], dim, stored=stored):
-        dates, count = found
+def _check_by_order(
+    sources: Sequence[Summary], axis: Axis, rules: Rules, *, is_alone: bool
+) -> None:
+    """With no key, nothing shows that a step comes twice."""
+    if rules.overlap and is_alone:
         raise ValueError(
-            f"{count!r} repeats from file to file where {dates!r} does not, so it is unclear which "
-            f"steps are the same; if they all differ, pass `--allow-repeats`, and if {dates!r} "
-            f"only says when they were written, import them with `--drop {dates}`"
+            f"`--overlap` needs to know which steps along {axis.dim!r} are the same, and files in "
+            "order have no key; leave it out, and give only the files whose steps are to be added"
+        )
+    length = sources[0].sizes.get(axis.dim, axis.length)
+    if sources[0].is_stored and axis.length > length and rules.start is None:
+        raise ValueError(
+            f"no key along {axis.dim!r} would show that {sources[0].source} has these steps "
+            f"already; say where they start, with `--start {length}` if that is at its end"
         )
 
 
-def _are_one_clock(
-    sources: Sequence[Summary], ranks: Mapping[int, int], dim: str, path: str
-) -> bool:
-    """Whether times mean the same in all the files, which their names have ranked.
-
-    Those that count from an event do if each file starts and ends later than the one before.
-    """
-    by_rank = {rank: sources[number].labels[dim][path] for number, rank in ranks.items()}
-    stored = [it.labels[dim][path] for it in sources if it.is_stored and path in it.labels[dim]]
-    labels = [*stored, *(sources[number].labels[dim][path] for number in ranks)]
-    if all(it.has_dates for it in labels):
-        return True
-    if not all(it.may_be_times and it.is_numeric and not it.coding.is_time_of_day for it in labels):
-        return False
-    if any((np.diff(it.numbers.real) <= 0).any() for it in stored):
-        return False
-    # An append may give the stored files again.
-    files = stored * (len(by_rank) < 2) + [by_rank[rank] for rank in sorted(by_rank)]
-    spans = [it.numbers.real[[0, -1]] for it in files if len(it.raw)]
-    return all((b > a).all() for a, b in pairwise(spans))
+def _doubt_of_names(
+    axis: Axis, placed: Mapping[int, Summary], rules: Rules, *, is_alone: bool
+) -> str | None:
+    """Among tiles, `--overlap` may be meant only for their edges. A time of day comes each day."""
+    codings = (each.forms[axis.key or ""].coding for each in placed.values())
+    if is_alone and not any(each.is_time_of_day for each in codings):
+        return None
+    order = _keys.order_flag(next(iter(placed.values())), axis.dim, rules)
+    return f"their names differ; pass {order} to go by the names, or leave out `--from-name`"
 
 
-def _counts_on(sources: Sequence[Summary], dim: str, path: str, *, is_series: bool) -> bool:
-    """Whether a coordinate with no date, such as plain seconds, may run through these files.
-
-    Each then starts and ends later than the one before. Any other counts within each file.
-    """
-    labels = [each.labels[dim][path] for each in sources]
-    coding = labels[0].coding
-    is_elapsed = coding.is_time or _cf.is_duration(str(coding.attrs.get("units")))
-    if not (all(it.is_numeric for it in labels) and (is_series or is_elapsed)):
-        return False
-    spans = [it.numbers.real[[0, -1]] for it in labels if len(it.raw)]
-    # Files of different variables have the same span.
-    moves = [b - a for a, b in pairwise(spans) if is_series or (a != b).any()]
-    return bool(moves) and all((it > 0).all() for it in moves)
-
-
-def _check_is_no_restart(sources: Sequence[Summary], dim: str, path: str) -> None:
-    """Raises if numbers that do not count on may still be one clock, which a restart has set back.
-
-    They count within each file if one goes back to the first one's start, or if they may be hours
-    of the day, and all end alike.
-    """
-    labels = [each.labels[dim][path] for each in sources]
-    if not all(it.is_numeric for it in labels):
+def _check_is_the_stored_tile(sources: Sequence[Summary]) -> None:
+    """A dataset of one tile takes no other, even if no coordinate tells them apart."""
+    if (ours := sources[0].stored_tile) is None:
         return
-    files = [it.numbers.real for it in labels if len(it.raw)]
-    may_be_days = not labels[0].coding.is_time or labels[0].coding.is_time_of_day
-    end_alike = may_be_days and len({it[-1] for it in files}) < 2
-    if end_alike or any(it[0] <= files[0][0] for it in files[1:]):
-        return
-    numbers = np.concatenate(files)
-    if all((np.diff(it) > 0).all() for it in files) and len(np.unique(numbers)) < len(numbers):
-        raise ValueError(
-            f"{path!r} has no date, and repeats from file to file; if those are the same steps, "
-            "give the files in their order without `--from-name`, and pass `--overlap last` or "
-            "`--overlap first`, and if it counts within each file, `--allow-repeats`"
-        )
-
-
-def _start_alike(sources: Sequence[Summary], dim: str, path: str) -> bool:
-    return len({first for each in sources for first in each.labels[dim][path][:1].values}) < 2
+    for each in sources[1:]:
+        theirs = each.tile
+        dims = ours.extents.keys() & theirs.extents.keys()
+        is_moved = any(ours.extents[dim].start != theirs.extents[dim].start for dim in dims)
+        if is_moved or (ours.cell and theirs.cell and ours.cell.place != theirs.cell.place):
+            raise ValueError(
+                f"{each.source} is another tile of its model's domain than {sources[0].source}; "
+                "import all the tiles together, or each under a name of its own"
+            )
 
 
 def _size(source: Summary, dim: str) -> int | None:
@@ -331,148 +176,36 @@ def _interned(runs: Iterable[Runs]) -> list[Runs]:
     return [known.setdefault(each, each) for each in runs]
 
 
-def _as_stored(
-    sources: Sequence[Summary],
-    lengths: Sequence[int | None],
-    dim: str,
-    paths: list[str],
-    rules: Rules,
-) -> tuple[list[tuple[Labels, ...] | None], list[str]]:
-    """Each source's labels as a stored dataset would keep them, and the paths that this rounds."""
-    rounded = set()
-
-    def kept(source: Summary, path: str) -> Labels:
-        labels = source.labels[dim][path]
-        if sources[0].is_stored and path in rules.lossy and path not in rules.recode:
-            coding = sources[0].labels[dim].get(path, labels).coding
-            with contextlib.suppress(InexactError):  # The copying says what to do about that.
-                stored = Labels(labels.coding.convert(labels.raw, coding, lossy=True), coding)
-                if not _ranking.are_equal(labels, stored):
-                    rounded.add(path)
-                    return stored
-        return labels
-
-    columns = [
-        None if length is None else tuple(kept(each, path) for path in paths)
-        for each, length in zip(sources, lengths, strict=True)
-    ]
-    return columns, sorted(rounded)
-
-
-def _by_labels(
-    sources: Sequence[Summary],
-    columns: Sequence[tuple[Labels, ...] | None],
-    dim: str,
-    ranks: Mapping[int, int],
-    *,
-    is_series: bool,
-) -> Axis | None:
-    """Equal labels are one step. A series keeps its order, and other files are sorted.
-
-    That order is the one given, unless there are `ranks`.
-
-    Returns `None` if files are to be sorted, and some label is missing.
-    """
-    stored = columns[0] if sources[0].is_stored else None
-    given = [it for it in dict.fromkeys(columns[sources[0].is_stored :]) if it]
-    distinct = [it for it in dict.fromkeys(columns) if it]
-    ranked = _ranking.of_steps(distinct, is_series=is_series)
-    steps = dict(zip(distinct, ranked, strict=True))
-    is_complete = not any(MISSING in steps[it] for it in given)
-    if not (is_series or is_complete):
-        return None
-    positions = _Positions(sum(map(len, ranked)), steps[stored] if stored else np.arange(0))
-    runs: list[Runs] = [None] * len(sources)
-    runs[0] = (Run(0, positions.length, 0),) if stored else None
-    if given and not is_series:
-        has_an_order = all(each.has_an_order for it in given for each in it)
-        positions.add(_in_order([steps[it] for it in given], has_an_order=has_an_order))
-    found: dict[Any, Runs] = {None: None}
-    for number in sorted(
-        range(sources[0].is_stored, len(sources)), key=lambda it: ranks.get(it, 0)
-    ):
-        if (column := columns[number]) and (is_series or column not in found):
-            found[column] = _runs(positions.add(steps[column]))
-        runs[number] = found[column]
-    return Axis(dim, positions.length, runs, shows_repeats=is_complete, ranks=ranks)
-
-
-class _Positions:
-    """Where each step lies along an axis."""
-
-    def __init__(self, most_ranks: int, stored: Ranks) -> None:
-        # The last place is that of `MISSING`, and is never read.
-        self._by_rank, self.length = np.full(most_ranks + 1, -1), len(stored)
-        self._by_rank[stored] = np.arange(len(stored))
-
-    def add(self, steps: Ranks) -> NDArray[np.int64]:
-        """Their positions. A step that is new, or has no label, goes to the end."""
-        is_new = (steps == MISSING) | ((self._by_rank[steps] < 0) & _ranking.firsts(steps))
-        new = np.arange(self.length, self.length + is_new.sum())
-        self._by_rank[steps[is_new]] = new
-        self.length += len(new)
-        positions = self._by_rank[steps]
-        positions[is_new] = new
-        return positions
-
-
-def _runs(positions: NDArray[np.int64]) -> tuple[Run, ...]:
-    cuts = [0, *(np.flatnonzero(np.diff(positions) != 1) + 1).tolist(), len(positions)]
-    return tuple(Run(at := int(positions[a]), at + b - a, a) for a, b in pairwise(cuts) if a < b)
-
-
-def _in_order(files: Sequence[Ranks], *, has_an_order: bool) -> Ranks:
-    """Each step once: rising, or falling if most do so within their files."""
-    given = np.concatenate(files)
-    given = given[_ranking.firsts(given)]
-    if not has_an_order:
-        return given
-    rises = [np.diff(each) > 0 for each in files]
-    is_disjoint = sum({each.tobytes(): len(each) for each in files}.values()) == len(given)
-    if is_disjoint and any(each.any() and not each.all() for each in rises):
-        return given  # Sorting would shuffle the files' own elements, such as a mesh's nodes.
-    mostly_falls = 2 * sum(each.sum() for each in rises) < sum(map(len, rises))
-    return np.sort(given)[:: -1 if mostly_falls else 1]
-
-
-def _check_steps_come_once(sources: Sequence[Summary], axis: Axis, *, is_series: bool) -> None:
-    """No file may repeat itself. In a series, one may only begin before the last one has ended."""
-    for number, (source, runs) in enumerate(zip(sources, axis.runs, strict=True)):
-        if not runs or len(runs) == 1:
-            continue
-        others = [(source, a, b) for a, b in pairwise(sorted(runs))]
-        for other, theirs in zip(sources, axis.runs[: number * is_series], strict=False):
-            others += [(other, a, b) for a in theirs or () for b in runs]
-        for other, a, b in others:
-            if (shared := a.clipped(b.start, b.stop)).start < shared.stop:
-                raise repeat_error(source.source, axis.show(shared.start, sources), other.source)
+def _name_ranks(files: Mapping[int, Summary], naming: Naming) -> dict[int, int]:
+    """By the files' numbers. Those with the same number or date in their names have one rank."""
+    found = {number: naming.rank(each.source) for number, each in files.items()}
+    ranks = {each: rank for rank, each in enumerate(sorted({*found.values()}))}
+    if len({*map(len, ranks)}) > 1:
+        raise ValueError(
+            f"`--from-name {naming.dim}=` finds numbers in some names and dates in others; give "
+            "the files in their order without it"
+        )
+    return {number: ranks[each] for number, each in found.items()}
 
 
 def _by_names(
-    sources: Sequence[Summary], lengths: Sequence[int | None], dim: str, pattern: str, is_lead: bool
+    sources: Sequence[Summary],
+    lengths: Sequence[int | None],
+    dim: str,
+    ranks: Mapping[int, int],
+    is_lead: bool,
 ) -> Axis:
-    """Files with the same text in their names have the same place."""
-    keys, sizes = {}, dict[int | str, tuple[int, Summary]]()
-    for number, (source, length) in enumerate(zip(sources, lengths, strict=True)):
-        if length is not None and not source.is_stored:
-            keys[number] = label_in_name(source.source, dim, pattern)
-            size, first = sizes.setdefault(keys[number], (length, source))
-            if size != length:
-                raise ValueError(
-                    f"by their names, {source.source} and {first.source} have the same place along "
-                    f"{dim!r}, but their lengths are {length} and {size}; correct `--from-name`"
-                )
-    order = sorted(sizes, key=lambda key: re.sub(r"\d+", lambda it: it[0].zfill(20), str(key)))
-    if _labels.are_out_of_order([*map(str, order)]):
-        raise ValueError(
-            f"by their runs of digits, the names along {dim!r} come in the order "
-            f"{', '.join(map(str, order[:4]))}{' and so on' * (len(order) > 4)}, which is not that "
-            "of their numbers or dates; leave out `--from-name` and give the files in their order, "
-            "or rename them"
-        )
-    *starts, total = accumulate((sizes[key][0] for key in order), initial=0)
-    by_key = dict(zip(order, starts, strict=True))
-    places = {number: by_key[key] for number, key in keys.items()}
+    """Files of the same rank have the same place."""
+    firsts: dict[int, int] = {}
+    for number, rank in ranks.items():
+        if lengths[first := firsts.setdefault(rank, number)] != lengths[number]:
+            raise ValueError(
+                f"by their names, {sources[number].source} and {sources[first].source} have the "
+                f"same place along {dim!r}, but their lengths are {lengths[number]} and "
+                f"{lengths[first]}; correct `--from-name`"
+            )
+    *starts, total = accumulate((lengths[firsts[rank]] or 0 for rank in sorted(firsts)), initial=0)
+    places = {number: starts[rank] for number, rank in ranks.items()}
     return replace(_beside_stored(sources, lengths, dim, places, total, is_lead), ranks=places)
 
 

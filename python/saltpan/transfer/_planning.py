@@ -1,17 +1,15 @@
 """Checking that files make one dataset, and working out all that an import of them will write."""
 
-import warnings
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from saltpan._dataset import Dataset
-from saltpan.transfer import _fitting, _gaps, _layout, _ordering, _overlaps, _tasks
+from saltpan.transfer import _fitting, _gaps, _layout, _overlaps, _tasks
 from saltpan.transfer._appending import Append, changed_paths
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._formats import Reader
 from saltpan.transfer._overlaps import MapFunction
-from saltpan.transfer._survey import Summary
 from saltpan.transfer._tasks import Task
 
 
@@ -45,15 +43,7 @@ def check(
     if not any(axis.is_tiled for axis in arrangement.axes.values()):
         sources[-1].tile.warn_if_a_tile(sources[-1].source)
     for axis in arrangement.axes.values():
-        _ordering.warn_of_order(sources, axis)
-
-
-def warn_of_new_dims(sources: Sequence[Summary], along: Sequence[str]) -> None:
-    """Before any refusal, of which a misspelt dimension may be the cause."""
-    for dim in along:
-        if not any(dim in each.sizes or each.labels[dim] for each in sources):
-            problem = f"no file has a dimension, a variable or an attribute {dim!r}"
-            warnings.warn(f"{problem}, so it is new, and in the order given", stacklevel=1)
+        _gaps.warn_of_jumps(sources, axis)
 
 
 def plan(

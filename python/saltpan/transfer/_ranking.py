@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan.transfer._coding import is_round_off
-from saltpan.transfer._labels import Labels, swapped
+from saltpan.transfer._labels import Labels
 
 Ranks = NDArray[np.int64]
 MISSING = -1
@@ -20,12 +20,12 @@ _BLOCK_STEPS = 1 << 14
 _SECOND_NS = 1e9
 
 
-def of_labels(files: Sequence[Labels], *, swap_days: bool = False) -> Ranks:
-    """Those of all the files, one after another. `swap_days` reads 01/02/2001 the other way."""
+def of_labels(files: Sequence[Labels]) -> Ranks:
+    """Those of all the files, one after another."""
     if all(each.is_numeric for each in files):
         numbers = np.concatenate([each.numbers for each in files])
         return _dense(numbers, np.isnan(numbers))
-    values = [swapped(it) if swap_days else it for each in files for it in each.values]
+    values = [it for each in files for it in each.values]
     known = [it for it in dict.fromkeys(values) if it is not None]
     with contextlib.suppress(TypeError):  # Labels that have no order keep the one given.
         known = sorted(known)
@@ -33,13 +33,10 @@ def of_labels(files: Sequence[Labels], *, swap_days: bool = False) -> Ranks:
     return np.array([ranks[it] for it in values], np.int64)
 
 
-def of_steps(files: Sequence[tuple[Labels, ...]], *, is_series: bool = False) -> list[Ranks]:
-    """For each file. A step has a label in each of several variables, and is missing if any is."""
-    first, *others = zip(*files, strict=True)
-    ranks = _merged(first, is_series=is_series)
-    for more in (_merged(each, is_series=is_series) for each in others):
-        ranks = _dense(ranks * len(more) + more, (ranks == MISSING) | (more == MISSING))
-    return np.split(ranks, [*accumulate(len(each.raw) for each in first)][:-1])
+def of_steps(files: Sequence[Labels], *, is_series: bool) -> list[Ranks]:
+    """For each file. Labels that differ only by round-off are one step."""
+    ranks = _merged(files, is_series=is_series)
+    return np.split(ranks, [*accumulate(len(each.raw) for each in files)][:-1])
 
 
 def are_equal(one: Labels, other: Labels) -> bool:
@@ -102,9 +99,9 @@ def _are_one_time(files: Sequence[Labels], ranks: Ranks) -> NDArray[np.bool_]:
             places, numbers = own[block][is_given], file.numbers[block][is_given]
             times[places], codings[places] = numbers, kind
             np.maximum.at(errors_ns, places, file.coding.round_off_ns(file.raw[block][is_given]))
-            steps_ns = _gaps(numbers)
+            steps_ns = gaps(numbers)
             step_ns = steps_ns[steps_ns > 0].min(initial=step_ns)
-    gaps_ns = _gaps(times)
+    gaps_ns = gaps(times)
     if step_ns == np.inf:
         step_ns = _usual(gaps_ns) if len(gaps_ns) > 1 else 16 * _SECOND_NS
     is_same = (gaps_ns <= errors_ns[:-1] + errors_ns[1:]) & (gaps_ns <= step_ns / 16)
@@ -117,12 +114,13 @@ def _are_one_time(files: Sequence[Labels], ranks: Ranks) -> NDArray[np.bool_]:
     return np.asarray(is_same)
 
 
-def _usual(gaps: NDArray[np.float64]) -> float:
+def _usual(spans: NDArray[np.float64]) -> float:
     """The step of files that have one label each. Up to half of the gaps may be round-off."""
-    return float(np.quantile(gaps, 0.75, method="higher"))
+    return float(np.quantile(spans, 0.75, method="higher"))
 
 
-def _gaps(numbers: NDArray[np.complex128]) -> NDArray[np.float64]:
-    gaps = np.diff(numbers.real)
-    gaps += np.diff(numbers.imag)
-    return np.abs(gaps, out=gaps)
+def gaps(numbers: NDArray[np.complex128]) -> NDArray[np.float64]:
+    """How far each of some `Labels.numbers` is from the next."""
+    spans = np.diff(numbers.real)
+    spans += np.diff(numbers.imag)
+    return np.abs(spans, out=spans)

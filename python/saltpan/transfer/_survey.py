@@ -8,12 +8,13 @@ from typing import Any, NamedTuple, TypeVar
 from saltpan._dataset import Dataset, Variable, resolve
 from saltpan._encoding import encode_attrs
 from saltpan._pointers import Pointer
-from saltpan.transfer import _decomposition, _labels, _positions
+from saltpan.transfer import _decomposition, _positions
 from saltpan.transfer._coding import ATTRS, Coding, same
 from saltpan.transfer._copying import read_tile, tile_shape, tiles
 from saltpan.transfer._decomposition import Decomposition, without_places
 from saltpan.transfer._editing import NAMING_COORDINATES
 from saltpan.transfer._labels import Labels
+from saltpan.transfer._rules import Rules
 
 _OF_ONE_FILE = {
     *("history", "filename", "file_name", "name", "uuid", "tracking_id"),
@@ -42,6 +43,12 @@ class Form(NamedTuple):
     """What bounds that are no times have from a coordinate which was left out."""
     pointer: Pointer | None = None
 
+    def may_be_a_key(self, dim: str) -> bool:
+        """Whether it has one time or one text for each step."""
+        is_spelled = self.coding.dtype == "S1" and len(self.dims) == 2
+        is_label = self.coding.has_time_units or self.coding.dtype.kind in "SU"
+        return is_label and self.dims[: len(self.dims) - is_spelled] == (dim,)
+
 
 @dataclass(slots=True)
 class Summary:
@@ -55,30 +62,37 @@ class Summary:
     sizes: dict[str, int] = field(default_factory=dict)
     """The lengths of those of its dimensions along which it may be joined."""
     labels: dict[str, dict[str, Labels]] = field(default_factory=dict)
-    """By dimension and path: the values of its coordinate, and of the other times along it."""
+    """By dimension and path: the values of its coordinate, and of its key."""
     checksums: dict[str, bytes] = field(default_factory=dict)
     """Of the variables that other files are likely to repeat, so that few are read again."""
     is_stored: bool = False
+    stored_tile: Decomposition | None = None
+    """What a stored dataset still says of the one tile that it was imported from."""
     fingerprint: str = ""
     """Of a file, from before it was read."""
 
     @classmethod
     def of(
-        cls, source: str, dataset: Dataset, along: Collection[str], *, is_stored: bool = False
+        cls, source: str, dataset: Dataset, rules: Rules, *, is_stored: bool = False
     ) -> "Summary":
         """Reads the labels, and the variables that get a checksum."""
         tile = Decomposition({}) if is_stored else _decomposition.of(dataset)
         groups = {at: _described(it.attrs, _OF_ONE_FILE) for at, it in dataset.groups.items()}
         summary = cls(source, tile, encode_attrs(groups), is_stored=is_stored)
-        summary._measure(dataset, {*along, *tile.extents})
+        summary.stored_tile = _decomposition.of(dataset) if is_stored else None
+        summary._measure(dataset, {*rules.along, *tile.extents})
         codings = {each.path: Coding.of(each, dataset) for each in dataset.variables}
         coordinates = _coordinates(dataset)
-        for dim in along:
-            found = {
-                it.path: Labels.of(it, codings[it.path], dim, source) for it in dataset.variables
-            }
-            summary.labels[dim] = {path: each for path, each in found.items() if each}
-            coordinates.update(_labels.identifying([summary.labels[dim]], dim))
+        for dim in rules.along:
+            key, summary.labels[dim] = rules.key(dim), {}
+            for each in dataset.variables:
+                is_key = key.is_at(each.path) and (dim in summary.sizes) == (each.axis(dim) == 0)
+                if not (is_key or each.name == dim):
+                    continue
+                format = key.format if is_key else None
+                if labels := Labels.of(each, codings[each.path], dim, source, format):
+                    summary.labels[dim][each.path] = labels
+            coordinates.update(summary.labels[dim])
         pointers = _positions.pointers(dataset, source)
         for each in dataset.variables:
             form = _form(each, dataset, codings[each.path], coordinates)

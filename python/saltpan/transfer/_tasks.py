@@ -16,10 +16,10 @@ import numpy as np
 
 from saltpan._dataset import Dataset, Variable
 from saltpan.transfer._arrangement import Arrangement
+from saltpan.transfer._axis import Run
 from saltpan.transfer._copying import tile_shape, tiles
 from saltpan.transfer._coverage import Box, Cover, Piece
 from saltpan.transfer._mosaic import inside, shape_of
-from saltpan.transfer._placing import Run
 
 _TASK_BYTES = (16 << 20, 128 << 20)
 _TASKS = 16

@@ -11,6 +11,19 @@ from ..log import now
 from ..stamps import FAMILIES, TILED, ballast_row, index, random_box, span, stamp, whole
 
 
+def import_at_end(pool, file, name):
+    """The writers' times come in no order. If another has appended meanwhile, it starts later."""
+    from saltpan.transfer import import_files
+
+    how, start = {"along": "time", "by": "order", "append": True, "jobs": 1}, None
+    while start != (start := len(pool.open(f"{name}/time"))):
+        try:
+            return import_files(pool, [file], name, start=start, **how)
+        except ValueError as error:
+            refusal = error
+    raise refusal
+
+
 class Datasets(Client):
     def appender(self):
         """The first element of a row is never overwritten, so it shows where each append went."""
@@ -43,7 +56,6 @@ class Datasets(Client):
 
     def forecaster(self):
         """Appends to datasets, through xarray and by importing files, and writes regions."""
-        from saltpan.transfer import import_files
         from saltpan.xarray import write_dataset
 
         warnings.simplefilter("ignore")
@@ -69,7 +81,7 @@ class Datasets(Client):
                 note(effects=[[f"{name}/{v}", how, box] for v in "uv"], te=now())
                 self.ring(node)
                 if way == "import":
-                    import_files(pool, [file], name, along="time", append=True, jobs=1)
+                    import_at_end(pool, file, name)
                 elif is_append:
                     write_dataset(data, name, append_dim="time", pool=pool)
                 else:

@@ -50,7 +50,7 @@ class Files(Trials):
     def join(self, node, paths, name, **options):
         from saltpan.transfer import import_files
 
-        import_files(self.pool(node), paths, name, along="time", jobs=1, **options)
+        import_files(self.pool(node), paths, name, along="time", by="order", jobs=1, **options)
 
     def kill_when(self, action, is_time):
         """Runs `action` in a child, and kills that at the first moment at which it `is_time`."""
@@ -80,7 +80,7 @@ class Files(Trials):
         """It is killed just after its commit. The files have no times that would show a repeat."""
         first, *more = (self.save(steps(n, n + 1), f"{n}.nc") for n in range(3))
         self.join(node, [first], name)
-        append = lambda: self.join(node, more, name, append=True)
+        append = lambda: self.join(node, more, name, append=True, start=1)
         if self.kill_when(append, lambda: len(self.pool(node).open(f"{name}/a")) > 1):
             self.answer(append, ValueError)
             found = contents(self.pool(node), name)

@@ -1,0 +1,35 @@
+"""Dates that are written as text, in a variable or in a file's name. No I/O."""
+
+import contextlib
+import re
+from datetime import UTC, datetime
+from fractions import Fraction
+
+Date = tuple[int, int, int, int, int, Fraction]
+"""From the year to the second. Text names no calendar, so it may be February 30, or in year 0."""
+
+_ISO = re.compile(
+    r"(\d{4})-(0[1-9]|1[0-2])(?:-([0-3]\d)"
+    r"(?:[T_ ](\d\d)(?::(\d\d)(?::(\d\d(?:\.\d+)?))?(Z|[+-]\d\d:?\d\d)?)?)?)?",
+    re.ASCII,
+)
+
+
+def parse(text: str, format: str | None) -> Date | None:
+    """By a format of `strptime`, or else as ISO 8601, with `T`, `_` or a space before the hour."""
+    with contextlib.suppress(OverflowError, ValueError, re.error):
+        if format:
+            return _fields(datetime.strptime(text, format))
+        if found := _ISO.fullmatch(text):
+            year, month, day, hour, minute, second, zone = found.groups()
+            if zone:
+                return (*_fields(datetime.fromisoformat(text))[:5], Fraction(second or 0))
+            clock = int(hour or 0), int(minute or 0), Fraction(second or 0)
+            return int(year), int(month), int(day or 1), *clock
+    return None
+
+
+def _fields(date: datetime) -> Date:
+    date = date.astimezone(UTC) if date.tzinfo else date
+    second = date.second + Fraction(date.microsecond, 10**6)
+    return date.year, date.month, date.day, date.hour, date.minute, second

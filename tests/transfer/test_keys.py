@@ -1,0 +1,271 @@
+"""A dimension has one key, and no step is dropped unasked."""
+
+import re
+import shlex
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from saltpan.transfer import import_files
+from transfer.archives import ocean, save, stored, tiles
+
+pytestmark = pytest.mark.filterwarnings("ignore:`--overlap", "ignore:.*jumps")
+BY_NAME = {"from_name": {"time": r"part-(\d+)"}}
+DAYS = "days since 2000-01-01"
+
+
+def steps(values, time, units, **texts):
+    columns = {"v": values, **texts}
+    return xr.Dataset(
+        {name: ("time", each) for name, each in columns.items()},
+        {"time": ("time", time, {"units": units})},
+    )
+
+
+def joined(pool, files, **how):
+    import_files(pool, files, "run", **{"along": "time"} | how)
+    return pool.open("run/v")[:].tolist()
+
+
+def refuse(pool, files, saying, **how):
+    before = pool.list()
+    with pytest.raises(ValueError, match=saying):
+        joined(pool, files, **how)
+    assert pool.list() == before
+
+
+def minute(n, dtype="f4"):
+    minutes, text = np.array([18_934_560 + n], dtype), f"2015-01-01_00:0{n}:00"
+    return steps([n], minutes, "minutes since 1979-01-01", Times=[text])
+
+
+def test_steps_whose_dates_in_text_differ_are_not_merged(pool, tmp_path):
+    """END1."""
+    files = save(tmp_path, *map(minute, range(6)))
+    refuse(pool, files, "'Times' differs.*`--by Times`", overlap="last")
+    assert joined(pool, files, by="Times", overlap="last") == [*range(6)]
+
+
+@pytest.mark.parametrize("overlap", [None, "last"])
+def test_a_key_that_is_too_coarse_merges_nothing(pool, tmp_path, overlap):
+    """END1."""
+    files = save(tmp_path, *(minute(n).drop_vars("Times") for n in range(6)))
+    refuse(pool, files, "too coarse.*`--by order`", overlap=overlap)
+    assert joined(pool, files, by="order") == [*range(6)]
+
+
+def test_a_constant_reference_time_merges_nothing(pool, tmp_path):
+    """END1."""
+    parts = (steps([n], [0.0], DAYS, Times=[f"2015-01-0{n}"]) for n in (1, 2))
+    refuse(pool, save(tmp_path, *parts), "`--by Times`", overlap="last")
+
+
+def test_means_of_other_periods_with_one_stamp_are_not_merged(pool, tmp_path):
+    parts = [steps([start], [365.0], DAYS) for start in (0, 334)]
+    for part in parts:
+        part["ends"], part.time.attrs["bounds"] = (("time", "nv"), [[*part.v.values, 365]]), "ends"
+    refuse(pool, save(tmp_path, *parts), "'ends' differs.*pass `--by order`", overlap="last")
+
+
+@pytest.mark.parametrize("units", ["s since start", "years since start", "days since 0", DAYS])
+@pytest.mark.parametrize("remedy", ["drop", "lossy"])
+def test_the_date_of_writing_doubles_no_step(pool, tmp_path, units, remedy):
+    """END2."""
+    parts = (
+        steps([day] * 3, time, units, written=[f"2026-03-0{day} 10:0{n}:00" for n in time])
+        for day, time in {1: [0, 1, 2], 2: [2, 3, 4]}.items()
+    )
+    files, how = save(tmp_path, *parts), {"overlap": "last"} | BY_NAME
+    refuse(pool, files, f"`--{remedy} written`", **how)
+    assert joined(pool, files, **how, **{remedy: "written"}) == [1, 1, 2, 2, 2]
+
+
+@pytest.mark.parametrize("names", ["v", "vw"], ids=["one variable", "a file for each"])
+def test_an_initial_state_in_two_named_files_is_stored_once(pool, tmp_path, names):
+    """END3."""
+    parts = [steps(it, it, "seconds since start") for it in ([0], [0, 1, 2], [1, 2], [3, 4, 5])]
+    files = [
+        path
+        for name in names
+        for path in save(tmp_path, *(it.rename(v=name) for it in parts), name=f"{name}-part")
+    ]
+    refuse(pool, files, "`--overlap last`", **BY_NAME)
+    assert joined(pool, files[::-1], overlap="last", **BY_NAME) == [*range(6)]
+
+
+def test_two_steps_of_one_day_are_not_merged_if_their_counts_differ(pool, tmp_path):
+    """END4."""
+    hours = [0, 24, 48, 72, 84]
+    parts = (
+        steps([it], [it], "hours since start", date=[f"2000-01-0{1 + it // 24}"]) for it in hours
+    )
+    files = save(tmp_path, *parts)
+    refuse(pool, files, "'time' differs", by="date", overlap="last")
+    assert joined(pool, files, overlap="last") == hours
+
+
+@pytest.mark.parametrize("dims", [("time", "nv"), ("nv", "time")])
+@pytest.mark.parametrize("named_by", ["edges", "nothing"])
+def test_the_edges_of_times_are_converted_with_them(pool, tmp_path, dims, named_by):
+    """END5."""
+    parts = [steps([day] * 2, [0.5, 1.5], f"days since 2000-01-0{day}") for day in (1, 3)]
+    for part in parts:
+        part["limits"] = xr.Variable(("time", "nv"), [[0.0, 1], [1, 2]]).transpose(*dims)
+        part.time.attrs[named_by] = "limits"
+    files = save(tmp_path, *parts)
+    refuse(pool, files, "`--attr time:bounds=limits`")
+    joined(pool, files, attrs={"time": {"bounds": "limits"}})
+    assert stored(pool).limits.transpose("time", "nv")[:, 0].values.tolist() == [0, 1, 2, 3]
+
+
+def test_edges_along_a_dimension_of_their_own_do_not_stand_for_later_files(pool, tmp_path):
+    """END5, as Ferret writes them."""
+    parts = [steps([day] * 2, [0.5, 1.5], f"days since 2000-01-0{day}") for day in (1, 3)]
+    for part in parts:
+        part["TIMEedges"], part.time.attrs["edges"] = [0.0, 1, 2], "TIMEedges"
+    refuse(pool, save(tmp_path, *parts), "'TIMEedges' holds its bounds")
+
+
+def test_an_attribute_that_looks_like_a_number_needs_a_type(stand_ins, pool, tmp_path):
+    """END6."""
+    (file,) = save(tmp_path, xr.Dataset({"v": ("x", [1], {"version": "1.9"})}))
+    for flag in ("v:version=1.10", ":id=007", "v:n:int=1.5"):
+        refusal = stand_ins.command("import", file, "run", "--attr", flag, check=False).stderr
+        assert ":text=" in refusal
+    wanted = {
+        **{"version:text=1.10": "1.10", "note=v1.10": "v1.10", "text=a:b=c": "a:b=c"},
+        **{"count:int=007": 7, "span:float=1,2": [1.0, 2.0], "empty:text=": ""},
+        **{"scale_factor=0.5": 0.5, "units=1": "1", "long_name=2000": "2000"},
+    }
+    flags = [f"--attr=v:{flag}" for flag in wanted]
+    stand_ins.command("import", file, "run", *flags, "--attr=:id:text=007")
+    names = (re.split("[:=]", flag)[0] for flag in wanted)
+    assert dict(pool.open("run/v").attrs) == dict(zip(names, wanted.values(), strict=True))
+    assert pool.open_group("run").attrs["id"] == "007"
+
+
+@pytest.mark.parametrize("layout", ["series", "tiles", "members"])
+def test_equal_steps_of_a_constant_field_are_not_dropped(pool, tmp_path, layout):
+    day, along = ocean(3)[["ssh"]].drop_vars("lat"), ["member"] * (layout == "members") + ["time"]
+    days = [day, day.assign_coords(time=day.time.copy(data=day.time + 2))]
+    parts = {
+        "series": days,
+        "tiles": [it for each in days for it in tiles(each, "fms")],
+        "members": [each.assign_coords(member=n) for n in (1, 2) for each in days],
+    }[layout]
+    for each in parts:
+        each.ssh[:] = 1
+    refuse(pool, save(tmp_path, *parts), "repeats time 2000-01-03", along=along)
+
+
+def test_the_steps_that_are_dropped_are_counted(pool, tmp_path):
+    files = save(tmp_path, *(steps([n] * 2, [0, 12], "hours") for n in range(3)))
+    with pytest.warns(UserWarning, match="`--overlap last` drops 4 repeated steps"):
+        assert joined(pool, files, overlap="last") == [2, 2]
+
+
+def test_a_variable_that_files_of_other_variables_share_is_no_repeat(pool, tmp_path):
+    """CMIP's fields on model levels each come with the surface pressure."""
+    parts = (steps([1, 2], [0, 1], DAYS, **{name: [3, 4]}) for name in ("ta", "ua"))
+    assert joined(pool, save(tmp_path, *parts)) == [1, 2]
+
+
+@pytest.mark.parametrize(
+    ("times", "units", "expected"),
+    [
+        ([[10], [2], [9]], DAYS, [2, 9, 10]),
+        ([[3], [2]], DAYS, [2, 3]),
+        ([[2, 1], [4, 3]], DAYS, [4, 3, 2, 1]),
+        ([[1000], [850], [500]], "hPa", [1000, 850, 500]),
+        ([[100], [5], [20]], "m", [5, 20, 100]),
+        ([[2, 3], [0, 1]], "1", None),
+        ([[12, 18], [0, 6]], "hours since midnight", None),
+        ([[10], [9]], "seconds", None),
+        ([[0, 12], [6, 18]], DAYS, None),
+        ([[2, 3], [0, 1, 2]], DAYS, None),
+        ([[0, 2, 1]], DAYS, None),
+        ([[0, np.nan], [2, 3]], DAYS, None),
+    ],
+)
+def test_a_key_is_strictly_monotonic_and_a_count_sorts_no_series(
+    pool, tmp_path, times, units, expected
+):
+    files = save(tmp_path, *(steps(it, it, units) for it in times))
+    if expected:
+        assert joined(pool, files) == expected
+    else:
+        refuse(pool, files, "`--by order`", overlap="last")
+        np.testing.assert_array_equal(joined(pool, files, by="order"), np.concatenate(times))
+
+
+def test_an_append_goes_only_after_the_end(pool, tmp_path):
+    late, early = save(tmp_path, *(steps(it, it, DAYS) for it in ([2, 3], [0, 1])))
+    joined(pool, [late])
+    refuse(pool, [early], "belongs before the end.*`--by order --start 2`", append=True)
+
+
+def test_a_dataset_whose_key_repeats_is_not_appended_to_by_it(pool, tmp_path):
+    files = save(tmp_path, *(steps([n, n], [0, 12], "hours") for n in range(3)))
+    joined(pool, files[:2], by="order")
+    refuse(pool, files[2:], "has steps with equal 'time'", append=True, overlap="first")
+
+
+def test_names_do_not_stand_in_for_a_variable_that_could_be_the_key(pool, tmp_path):
+    files = save(tmp_path, *(minute(n).drop_vars("time") for n in (1, 1)))
+    refuse(pool, files, "`--by Times`", **BY_NAME)
+
+
+def test_text_may_have_the_dates_of_any_calendar(pool, tmp_path):
+    dates = ["0000-12-30_00:00:00", "0001-02-30_00:00:00", "0001-03-01_00:00:00"]
+    parts = (
+        xr.Dataset({"v": ("time", [n]), "xtime": ("time", [it])}) for n, it in enumerate(dates)
+    )
+    assert joined(pool, save(tmp_path, *parts)[::-1], by="xtime") == [0, 1, 2]
+
+
+def test_a_scalar_of_another_name_may_be_the_key(pool, tmp_path):
+    parts = (xr.Dataset({"v": n}, {"valid": ((), n, {"units": DAYS})}) for n in (2, 1))
+    assert joined(pool, save(tmp_path, *parts), by="valid") == [1, 2]
+    assert stored(pool).valid.dims == ("time",)
+
+
+def test_the_numbers_of_members_sort_them(pool, tmp_path):
+    for number in (1, 10, 2):
+        xr.Dataset({"v": number}).to_netcdf(tmp_path / f"m{number}.nc")
+    how = {"along": "member", "from_name": {"member": r"m(\d+)\.nc"}}
+    assert joined(pool, sorted(tmp_path.glob("*.nc")), **how) == [1, 2, 10]
+
+
+def test_the_command_takes_the_flags_that_its_refusals_name(stand_ins, pool, tmp_path):
+    def follow(*command):
+        refusal = stand_ins.command("import", *command, check=False).stderr
+        stand_ins.command("import", *command, *shlex.split(re.findall("`(--.*?)`", refusal)[0]))
+
+    files = save(tmp_path, *(minute(n).drop_vars("time") for n in (2, 1)))
+    follow(*files, "wrf", "--along=time")
+    members = (xr.Dataset({"v": ("time", [n])}, {"time": [0]}) for n in (1, 2))
+    follow(*save(tmp_path, *members, name="m"), "all", "--along=member", "--along=time")
+    for value, month in enumerate(["Nov2000", "Jan2001"], 1):
+        xr.Dataset({"v": value}).to_netcdf(tmp_path / f"at_{month}.nc")
+    flags = "--along=time", r"--from-name=time=at_(\w+)\.nc", "--name-format=time=%b%Y"
+    stand_ins.command("import", tmp_path / "at_*.nc", "months", *flags)
+    for name in ("wrf", "all", "months"):
+        assert pool.open(f"{name}/v")[:].ravel().tolist() == [1, 2]
+    months = xr.load_dataset("months", engine="saltpan", pool=pool).time
+    assert months.dt.strftime("%Y-%m").values.tolist() == ["2000-11", "2001-01"]
+
+
+@pytest.mark.parametrize(
+    ("how", "saying"),
+    [
+        ({"by": "tim"}, "has no 'tim'.*`--by time`"),
+        ({"by": "time:%Y"}, "takes no format"),
+        ({"by": "Times:%Y"}, "no date like '%Y'"),
+        ({"by": {"x": "order"}}, "add `--along x`"),
+        ({"by": "Times", "along": ["time", "x"]}, "`--by time=Times`"),
+        ({"name_format": {"time": "%Y"}}, "--from-name time="),
+    ],
+)
+def test_a_key_that_cannot_be_meant_is_refused(pool, tmp_path, how, saying):
+    refuse(pool, save(tmp_path, minute(0), minute(2)), saying, **how)
