@@ -221,3 +221,22 @@ def test_a_part_is_turned_down_only_for_rows_that_were_staged(judge, append, ref
     first = call(2, "txn", 10, part_of=1, te=10.5, intents=[["shelf#1", "append"]]) | append
     second = part(3, 20, 23) | {"result": "ValueError", "error": error} | refused
     assert judge(*batches, first, second) == ["24: raised ValueError"] * (not is_due)
+
+
+_MISSES = {
+    "it was staged": ({}, {}, True),
+    "it ended later": ({"te": 22, "t1": 23}, {}, False),
+    "it was aborted": ({"result": "Abort"}, {}, False),
+    "it had some rows": ({"past_ends": [["shelf#1", "shelf/a", [20, 30, 1], 3]]}, {}, False),
+    "to another array": ({}, {"intents": [["shelf#2", "append"]]}, False),
+}
+
+
+@pytest.mark.parametrize(("missed", "refused", "is_due"), _MISSES.values(), ids=_MISSES)
+def test_an_append_is_turned_down_only_for_rows_that_a_part_missed(judge, missed, refused, is_due):
+    error = 'this batch has named rows beyond the end of array "shelf/a", and cannot reach'
+    batch = call(1, "batch", 2, t1=30, version=0, result="Abort")
+    first = part(2, 10, 20) | {"te": 10.5} | missed
+    second = call(3, "txn", 20, part_of=1, intents=[["shelf#1", "append"]]) | refused
+    second |= {"result": "ValueError", "error": error}
+    assert judge(batch, first, second) == ["24: raised ValueError"] * (not is_due)

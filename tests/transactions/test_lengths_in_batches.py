@@ -37,19 +37,17 @@ def test_tiles_of_an_appended_step_are_stored_or_refused(pool, intent, length, r
     ids=["next", "rest", "first"],
 )
 @pytest.mark.parametrize("intent", ["write", "update"])
-def test_a_batch_is_refused_if_a_part_wrote_rows_before_their_append(pool, intent, length, rows):
-    array = pool.create("temp", (length, 4), "f4")
-
-    def write_and_append() -> None:
-        with pool.batch() as batch:
-            with pool.transaction(getattr(array, intent)(rows), batch=batch) as (view,):
-                view[:] = 1
-            with pool.transaction(array.append(1), batch=batch):
-                pass
-
-    with pytest.raises(ValueError, match="cannot reach those rows"):
-        write_and_append()
-    assert array[:].tolist() == [[0] * 4] * length
+def test_a_part_that_appends_rows_which_another_has_missed_fails_alone(pool, intent, length, rows):
+    array, other = pool.create("temp", (length, 4), "f4"), pool.create("other", 0, "f4")
+    with pool.batch() as batch:
+        with pool.transaction(getattr(array, intent)(rows), batch=batch) as (view,):
+            view[:] = 1
+        append = pool.transaction(array.append(1), batch=batch)
+        with pytest.raises(ValueError, match="cannot reach those rows"), append:
+            pass
+        with pool.transaction(other.append(1), batch=batch) as (view,):
+            view[:] = 2
+    assert (array[:].tolist(), other[:].tolist()) == ([[0] * 4] * length, [2])
 
 
 def test_ranges_that_miss_no_appended_row_may_come_before_an_append(pool):

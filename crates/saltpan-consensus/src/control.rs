@@ -22,7 +22,7 @@ use crate::client::{
 use crate::pool_view::Members;
 use crate::shared::Shared;
 use crate::store::StoreError;
-use crate::wire::{BatchStep, Call, Freshness, Reply, Submission, weight_kib};
+use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
 use crate::{
     Config, DuplicateNode, Role, accept, duplicates, moves, renumbering, resume, supervisor,
     watermark,
@@ -121,10 +121,8 @@ impl Control {
             }
             _ => None,
         };
-        let batch = BatchStep::of(&command);
         let (allowance, kind) = (first_allowance(&command), Kind::of(&command));
-        let submission =
-            Submission { reporter, batch, ..Submission::new(caller, command, allowance) };
+        let submission = Submission { reporter, ..Submission::new(caller, command, allowance) };
         let record_bytes = submission.record.len();
         if record_bytes > MAX_COMMAND_BYTES {
             let size_mib = record_bytes >> 20;

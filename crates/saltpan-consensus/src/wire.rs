@@ -7,7 +7,7 @@ use bytes::Bytes;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Membership, Query,
 };
-use saltpan_proto::{NodeId, Result, TxnId, Version, schema};
+use saltpan_proto::{NodeId, Result, Version, schema};
 use saltpan_runtime::Caller;
 use serde::{Deserialize, Serialize};
 
@@ -146,33 +146,12 @@ pub(crate) struct Submission {
     pub allowance: u64,
     /// For a report about a node's disk: that node, and the instance of the process that sends it.
     pub reporter: Option<(NodeId, u64)>,
-    /// For a part or the end of a batch: that batch, and which of the two it is.
-    pub batch: Option<(TxnId, BatchStep)>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum BatchStep {
-    Part,
-    End,
-}
-
-impl BatchStep {
-    pub fn of(command: &Command) -> Option<(TxnId, Self)> {
-        match command {
-            Command::Publish { txn } | Command::PublishRevised { txn, .. } => {
-                Some((*txn, Self::End))
-            }
-            Command::Stage(it) if it.batch != it.commit.txn => Some((it.batch, Self::Part)),
-            Command::JointCommit(it) => it.batch.map(|batch| (batch, Self::Part)),
-            _ => None,
-        }
-    }
 }
 
 impl Submission {
     pub fn new(caller: Caller, command: Command, allowance: u64) -> Self {
         let record = schema::encode(&Record::Command(command, allowance));
-        Self { caller, record, allowance, reporter: None, batch: None }
+        Self { caller, record, allowance, reporter: None }
     }
 }
 

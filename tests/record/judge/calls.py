@@ -9,7 +9,7 @@ import statistics
 
 from ..stamps import TILED
 from .deaths import ALLOWED, Deaths
-from .races import APPENDED, OUTGROWN, TWO_LENGTHS, outgrowth
+from .races import APPENDED, MISSED, OUTGROWN, TWO_LENGTHS, outgrowth
 from .timeline import NOTHING_HAPPENED
 
 BOUND_S = 10.0
@@ -72,7 +72,8 @@ class Judge(Deaths):
             self.expect(
                 is_known
                 or (op["role"] == "lodger" and "broadcast" in op["error"])
-                or (result == "ValueError" and self.reached_for_appended_rows(op)),
+                or (result == "ValueError" and self.reached_for_appended_rows(op))
+                or (result == "ValueError" and self.appended_missed_rows(op)),
                 [24],
                 f"raised {result}",
                 op,
@@ -211,15 +212,30 @@ class Judge(Deaths):
         """Whether a part went past the end of the error's array, to which its batch appends."""
         if not (found := re.search(APPENDED, op["error"])) or "part_of" not in op:
             return False
-        parts = (each for each in self.ops.values() if each.get("part_of") == op["part_of"])
-        ended = (each for each in parts if each.get("te", math.inf) <= op["t1"])
-        staged = (each for each in ended if each.get("staged") != "no")
-        intents = [intent for part in staged for intent in part.get("intents", ())]
+        intents = [intent for part in self.staged_beside(op) for intent in part.get("intents", ())]
         return any(
             [key, "append"] in intents
             and self.may_be_named(key, opened_as, found[1], op["t0"], op["t1"])
             for key, opened_as, *_ in op.get("past_ends", ())
         )
+
+    def appended_missed_rows(self, op: dict) -> bool:
+        """Whether a part appends to the error's array, of which another named only later rows."""
+        if not (found := re.search(MISSED, op["error"])) or "part_of" not in op:
+            return False
+        return any(
+            taken == 0
+            and [key, "append"] in op.get("intents", ())
+            and self.may_be_named(key, opened_as, found[1], op["t0"], op["t1"])
+            for part in self.staged_beside(op)
+            for key, opened_as, _, taken in part.get("past_ends", ())
+        )
+
+    def staged_beside(self, op: dict) -> list[dict]:
+        """The parts of a part's batch that may have been staged before it returned."""
+        parts = (each for each in self.ops.values() if each.get("part_of") == op["part_of"])
+        ended = (each for each in parts if each.get("te", math.inf) <= op["t1"])
+        return [each for each in ended if each.get("staged") != "no"]
 
     def may_have(self, keys, way, t0, t1):
         """Whether one of these arrays may have had an "append", or a "cut", meanwhile."""

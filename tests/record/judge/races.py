@@ -7,6 +7,7 @@ from .contents import Contents
 
 OUTGROWN = "now means other rows"
 APPENDED = 'this batch has appended to array "(.*)", and a part'
+MISSED = 'has named rows beyond the end of array "(.*)", and cannot'
 TWO_LENGTHS = 'array "(.*)" had another length for one part than for another'
 
 

@@ -495,7 +495,6 @@ impl Replica {
         self.review_leadership();
         self.queries.handle_applied(&self.state);
         if let Some(leader) = &mut self.leadership {
-            leader.submit_held_ends(&self.state);
             leader.pipeline.queue_reviews(&self.state.directory);
         }
     }

@@ -125,6 +125,7 @@ impl Directory {
         let Stage { commit, batch: id, continues_append, .. } = stage;
         if id != commit.txn {
             self.check_lengths_in_batch(id, &commit.lengths)?;
+            self.check_appends_in_batch(id, &commit.writes)?;
         }
         let writes = changes(&commit).map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;

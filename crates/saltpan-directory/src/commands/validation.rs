@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
-use saltpan_proto::directory::SeenLength;
+use saltpan_proto::directory::{ArrayWrite, SeenLength};
 use saltpan_proto::{ArrayId, Error, ErrorKind, Reason, Result, Selection, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::{Array, MapAt};
-use crate::batches::{Phase, SEVERAL_LENGTHS};
+use crate::batches::SEVERAL_LENGTHS;
 use crate::budget::StepBudget;
 use crate::tree::Tree;
 
@@ -89,12 +89,18 @@ impl Directory {
         }
     }
 
-    /// Fails if a part has named rows that a later part then appended, so that its stores there went nowhere.
-    /// The leader asks this before it logs a batch's end.
-    pub fn check_may_publish(&self, id: TxnId) -> Result<()> {
-        let open = self.batches.get(id).filter(|it| it.phase == Phase::Open);
-        let lengths = open.into_iter().flat_map(|it| it.lengths.values());
-        self.check_lengths_in_batch(id, lengths.filter(|it| it.is_exceeded))
+    /// The same in the other order: an earlier part that named rows beyond an array's end had an empty
+    /// view, so those rows must not appear in its batch. Only the later part fails, either way.
+    pub(crate) fn check_appends_in_batch(&self, batch: TxnId, writes: &[ArrayWrite]) -> Result<()> {
+        let Some(batch) = self.batches.get(batch) else { return Ok(()) };
+        let mut appends = writes.iter().filter(|it| it.appended_rows.is_some_and(|rows| rows > 0));
+        match appends.find(|it| batch.lengths.get(&it.array).is_some_and(|it| it.is_exceeded)) {
+            Some(append) => Err(Error::bad_value(format!(
+                "an earlier part of this batch has named rows beyond the end of array {:?}, and cannot reach those rows if they are appended now; append them in a batch before it",
+                self.arrays.name(append.array)
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Whether some of a hidden array is lost. Its bytes must then not become visible. Fails if that

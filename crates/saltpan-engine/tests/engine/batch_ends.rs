@@ -29,8 +29,8 @@ async fn begin_part(
 }
 
 /// One part has named a row beyond the end. Another appends that row `lead` before the batch ends.
-/// Returns whether the append was accepted, and the batch's result.
-async fn cross(engines: [&Engine; 2], name: &str, lead: Duration) -> (bool, Result<(), Error>) {
+/// Returns the append's result and the batch's.
+async fn cross(engines: [&Engine; 2], name: &str, lead: Duration) -> [Result<(), Error>; 2] {
     create_named(name, engines[0], 3).await;
     let batch = engines[0].begin_batch(&user(), OWNER).await.unwrap();
     let beyond = Intent::Update(Index(vec![Axis::range(3, 4)]));
@@ -41,11 +41,11 @@ async fn cross(engines: [&Engine; 2], name: &str, lead: Duration) -> (bool, Resu
         batch.commit(WITHIN).await
     };
     let (appended, ended) = futures::join!(append.commit(WITHIN), end);
-    (appended.is_ok(), ended.map(drop))
+    [appended.map(drop), ended.map(drop)]
 }
 
 #[test]
-fn a_batch_is_refused_if_the_append_of_a_missed_row_is_on_its_way_as_it_ends() {
+fn the_append_of_a_missed_row_is_refused_alone_whenever_its_batch_ends() {
     World::run(0, async |world| {
         let (pool, nodes) = Pool::found(world, 5, |it| it).await;
         pool.disks.iter().for_each(|disk| disk.set_latency_ms(10..11));
@@ -53,13 +53,10 @@ fn a_batch_is_refused_if_the_append_of_a_missed_row_is_on_its_way_as_it_ends() {
         let mut refused = 0;
         for lead_ms in 0..60 {
             let (name, lead) = (format!("log-{lead_ms}"), Duration::from_millis(lead_ms));
-            let (is_appended, ended) = on_behalf_of(user().uid, cross(engines, &name, lead)).await;
+            let [appended, ended] = on_behalf_of(user().uid, cross(engines, &name, lead)).await;
             assert_eq!(engines[0].array(&name).await.unwrap().spec.rows(), 3, "at {lead_ms} ms");
-            match ended {
-                Ok(()) => assert!(!is_appended, "at {lead_ms} ms"),
-                Err(Error { kind: ErrorKind::BadValue, reason: None, .. }) => refused += 1,
-                Err(other) => panic!("at {lead_ms} ms: {other}"),
-            }
+            assert_eq!(ended, Ok(()), "at {lead_ms} ms");
+            refused += u32::from(appended.unwrap_err().kind == ErrorKind::BadValue);
         }
         assert!(refused > 30, "only {refused} appends came first");
     });

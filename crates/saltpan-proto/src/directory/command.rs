@@ -221,7 +221,7 @@ pub struct Commit {
 pub struct SeenLength {
     pub array: ArrayId,
     pub rows: u64,
-    /// The index names only rows beyond that length. No logged command is decided by this.
+    /// The index names only rows beyond that length.
     pub is_exceeded: bool,
 }
 

@@ -14,7 +14,7 @@ use crate::{Promise, Violation};
 const BOUND: Duration = Duration::from_secs(10);
 
 pub fn check_errors(history: &History) -> Result<(), Violation> {
-    for (place, txn) in history.transactions.iter().enumerate() {
+    for txn in &history.transactions {
         if let Some((returned, Err(error))) = &txn.begun {
             check_error(history, txn, returned.at, error)?;
         }
@@ -32,7 +32,7 @@ pub fn check_errors(history: &History) -> Result<(), Violation> {
         if let Some((returned, Err(error))) = &txn.commit_returned
             && !(matches!(error, Error { kind: ErrorKind::BadValue, reason: None, .. })
                 && (may_miss_staged_rows(history, txn, *returned)
-                    || may_have_written_in_vain(history, place)))
+                    || may_append_missed_rows(history, txn, *returned)))
             && !matches!(
                 error.kind,
                 ErrorKind::Refused
@@ -101,12 +101,15 @@ fn appenders_of_missed_rows<'a>(
     appenders_beside(history, part, is_missed)
 }
 
-/// Whether the batch at this place of the history may have staged such a part and such another.
-fn may_have_written_in_vain(history: &History, batch: usize) -> bool {
-    let may_be_staged =
-        |it: &Txn| it.commit_called.is_some() && it.told() != Some(Outcome::Refused);
-    let mut parts = history.transactions.iter().filter(|it| it.batch == Some(batch));
-    parts.any(|it| may_be_staged(it) && appenders_of_missed_rows(history, it).any(may_be_staged))
+/// Whether a part appends rows that another part, which may have been staged `by` then, has missed.
+fn may_append_missed_rows(history: &History, part: &Txn, by: Moment) -> bool {
+    let may_be_staged = |it: &&Txn| {
+        it.commit_called.is_some_and(|at| at < by) && it.told() != Some(Outcome::Refused)
+    };
+    let others = history.transactions.iter().filter(|it| it.batch == part.batch);
+    let mut appenders =
+        others.filter(may_be_staged).flat_map(|it| appenders_of_missed_rows(history, it));
+    appenders.any(|it| std::ptr::eq(it, part))
 }
 
 /// A batch that has staged both must not commit.

@@ -8,13 +8,12 @@ mod slow_leader;
 mod voter_monitor;
 mod watermark_flush;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::ReadState;
 use saltpan_directory::{Directory, Scheduler};
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId, TxnId, Version, schema};
+use saltpan_proto::{Error, NodeId, Version, schema};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -34,7 +33,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Attested, BatchStep, Record, Reply, Submission};
+use crate::wire::{Admission, Attested, Record, Reply, Submission};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -43,8 +42,6 @@ pub(super) struct Leadership {
     /// Present once an entry of this term has been applied, and with it all earlier ones.
     pub scheduler: Option<Scheduler>,
     pub pipeline: Pipeline,
-    /// The ends of batches that wait for earlier parts to be applied. Later parts must not overtake them.
-    held_ends: BTreeMap<TxnId, Vec<(Submission, Responder)>>,
     pub watermarks: WatermarkFlush,
     /// What came after the last round of confirmation began, and what that round is for.
     unconfirmed: Round,
@@ -85,27 +82,6 @@ impl Leadership {
             let why = format!("this process has not joined the pool as node {node}");
             return drop(responder.send(Reply::Applied(Err(Error::unavailable(why)))));
         }
-        // An end is checked against the parts that have been applied, so none may be on its way beside it.
-        match submission.batch {
-            Some((batch, BatchStep::End)) if self.pipeline.has_step(batch, BatchStep::Part) => {
-                return self.held_ends.entry(batch).or_default().push((submission, responder));
-            }
-            Some((batch, BatchStep::Part))
-                if self.held_ends.contains_key(&batch)
-                    || self.pipeline.has_step(batch, BatchStep::End) =>
-            {
-                return drop(responder.send(Reply::Applied(Ok(Applied::Busy))));
-            }
-            _ => {}
-        }
-        if let Some((batch, BatchStep::End)) = submission.batch {
-            // Until then it may not have applied the parts of earlier terms.
-            if self.scheduler.is_none() {
-                return decline(responder);
-            } else if let Err(refusal) = state.directory.check_may_publish(batch) {
-                return drop(responder.send(Reply::Applied(Err(refusal))));
-            }
-        }
         // Few commands are held back, so they are decoded only in the states that call for it.
         let (directory, is_behind) = (&state.directory, self.scheduler.is_none());
         if (is_behind || directory.has_doubts() || directory.has_unfreed_groups())
@@ -122,15 +98,6 @@ impl Leadership {
             }
         }
         self.pipeline.submit(submission, responder);
-    }
-
-    /// Goes on with the ends of batches whose parts have all been applied.
-    pub fn submit_held_ends(&mut self, state: &StateMachine) {
-        let is_due = |&batch: &TxnId, _: &mut _| !self.pipeline.has_step(batch, BatchStep::Part);
-        let due = Vec::from_iter(self.held_ends.extract_if(.., is_due).flat_map(|it| it.1));
-        for (submission, responder) in due {
-            self.handle_submit(state, submission, responder);
-        }
     }
 
     /// Logs the addresses with which the pool has restarted, ahead of all else.

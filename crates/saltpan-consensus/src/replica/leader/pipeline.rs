@@ -6,14 +6,14 @@ use std::time::Duration;
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Directory, first_allowance, next_allowance};
 use saltpan_proto::directory::{Command, Maintenance};
-use saltpan_proto::{NodeId, TxnId, schema};
+use saltpan_proto::{NodeId, schema};
 use saltpan_runtime::Caller;
 
 use super::proposals::{Charge, Proposals};
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
 use crate::replica::raft_node::RaftNode;
-use crate::wire::{BatchStep, Record, Submission};
+use crate::wire::{Record, Submission};
 
 /// Raft takes or declines a batch whole, so one that is large is not made larger.
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -26,8 +26,6 @@ pub(in crate::replica) struct Pipeline {
     queued: Proposals<(Entry, Waiter)>,
     /// The users for whose waiters or batches an entry has been queued and not yet applied.
     reviewing: BTreeSet<u32>,
-    /// For each batch with commands that are queued or not yet applied, their kind and how many they are.
-    batches: BTreeMap<TxnId, (BatchStep, usize)>,
     /// The leader's own records, which go ahead of all callers at the end of this turn.
     staged: Vec<(Entry, Waiter)>,
     /// By the index of their entry.
@@ -48,20 +46,12 @@ pub(super) struct Waiter {
     charge: Option<Charge>,
     /// The user whose waiters or batches the entry works on.
     reviews: Option<u32>,
-    /// The batch of which the entry is a part or the end.
-    batch: Option<(TxnId, BatchStep)>,
 }
 
 impl Pipeline {
     /// Queues a command for its caller's turn.
     pub(super) fn submit(&mut self, submission: Submission, responder: Responder) {
-        let (responder, batch) = (Some(responder), submission.batch);
-        self.queue(submission, Waiter { responder, batch, ..Waiter::default() });
-    }
-
-    /// Whether a command of this batch and this kind has yet to be applied.
-    pub(super) fn has_step(&self, batch: TxnId, step: BatchStep) -> bool {
-        self.batches.get(&batch).is_some_and(|it| it.0 == step)
+        self.queue(submission, Waiter { responder: Some(responder), ..Waiter::default() });
     }
 
     /// Likewise for what the leader does on a caller's behalf.
@@ -89,9 +79,6 @@ impl Pipeline {
 
     fn queue(&mut self, Submission { caller, record, allowance, .. }: Submission, waiter: Waiter) {
         self.reviewing.extend(waiter.reviews);
-        if let Some((batch, step)) = waiter.batch {
-            self.batches.entry(batch).or_insert((step, 0)).1 += 1;
-        }
         let entry = Entry { data: record, ..Entry::default() };
         self.queued.push(Charge { caller, allowance }, (entry, waiter));
     }
@@ -186,14 +173,6 @@ impl Pipeline {
         }
         if let Some(uid) = waiter.reviews {
             self.reviewing.remove(&uid);
-        }
-        if let Some((batch, _)) = waiter.batch
-            && let Some((_, count)) = self.batches.get_mut(&batch)
-        {
-            *count -= 1;
-            if *count == 0 {
-                self.batches.remove(&batch);
-            }
         }
     }
 }
