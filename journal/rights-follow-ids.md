@@ -50,11 +50,13 @@ So a version that two owners have closed has no owner. A purged version needs a 
 By name alone, a purge of `moved/level` missed what was replaced as `gauges/level`. So a deleted array records the id of the group that its name was in, and a purge follows that group's moves.
 This is a fact of the deleting commit. An array that is freed in a later entry records none, so what takes its name meanwhile gets nothing (OPS25).
 
+A purge also takes what was deleted under its name. After a mistaken rename and a restore, that would be another array (TOL8). The restore knows it by its id, and deletes it under a hidden name.
+One that swaps whole groups, of over about 4,000 arrays, does not.
+
 ## What the pool cannot tell apart
 
 | Remainder | Why the calls are the same |
 |---|---|
 | A forged claim just after a node starts | A crash loses the node's pins, perhaps with the leader. A true claim and a false one both name only an array and a version. The forger gets what they could read when it was deleted. |
 | A purge by a new name misses an array that was replaced under another, if the array itself was renamed since, or its group was made anew | `replace a; mv a b` and `rm a; create b` differ only in whether the new bytes continue the old. Purge by the snapshot's name. |
-| A purge takes an array that was renamed to this name by mistake, and replaced by a restore (TOL8) | A rewrite makes the same calls, and must be purged. |
 | A restore in place opens values that were closed only through a replacement, if the name has since got an open array of the same owner | The owner may have opened it on purpose. The copy is never more open than the array that it replaces, or than the saved one ever was. |

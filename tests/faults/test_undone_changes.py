@@ -1,11 +1,8 @@
-"""`doubts undo` leaves nothing of a change, and what it brings back is still the same array."""
+"""`doubts undo` leaves nothing of a change, and opens no snapshot."""
 
-import itertools
 import shutil
 import signal
-import subprocess
 from collections.abc import Callable
-from pathlib import Path
 
 import pytest
 import xarray as xr
@@ -83,10 +80,8 @@ def test_closing_an_array_after_an_undo_closes_its_snapshots(start_pool, second_
         assert not seen(carol, "gauges/level", "nightly")
 
 
-def test_a_rename_over_an_array_is_taken_back_as_the_runbook_says(
-    start_pool, second_user, tmp_path
-) -> None:
-    """RBK5. An undo would leave the two joined, so it is refused."""
+def test_a_rename_over_an_array_is_undone(start_pool, second_user) -> None:
+    """OPS23, RBK5. Each is then its own array to `chmod` and `purge`."""
 
     def prepare(stand_ins: StandIns, pool: saltpan.Pool) -> Change:
         write_step(pool, "loads-the-modules", 0)
@@ -98,26 +93,20 @@ def test_a_rename_over_an_array_is_taken_back_as_the_runbook_says(
 
     stand_ins, _ = leave_in_doubt(start_pool, prepare)
     (doubt,) = (it for it in stand_ins.connect().doubts() if "gauges/level" in it.names)
-    refused = stand_ins.command("doubts", "undo", doubt.id, check=False)
-    assert '"gauges/draft" and "gauges/level" would stay one array' in refused.stderr
-    page = (Path(__file__).parents[2] / "docs/runbook.md").read_text()
-    script = page.partition("### Undoing a rename")[2].split("```")[1].removeprefix("sh")
-    env = stand_ins.env | {"BACKUPS": str(tmp_path)}
-    shell = ["sh", "-c", script.replace("change=1", f"change={doubt.id}")]
-    (blocked := tmp_path / "a-file").touch()
-    assert subprocess.run(shell, env=env | {"BACKUPS": str(blocked)}).returncode
-    assert doubt in stand_ins.connect().doubts(), "LDR3: it was kept although its backup failed"
-    subprocess.run(shell, env=env, check=True)
+    stand_ins.command("doubts", "undo", doubt.id)
     stand_ins.command("doubts", "keep", "--all")
     with acting(stand_ins, ALICE) as alice:
         assert [seen(alice, f"gauges/{it}") for it in ("draft", "level")] == [{1}, {2}]
-    for closed, other in itertools.permutations(["gauges/draft", "gauges/level"]):
+    for mode in (0o600, 0o644):
         with acting(stand_ins, ALICE) as alice:
-            alice.chmod(other, 0o644)
-            alice.chmod(closed, 0o600)
+            alice.chmod("gauges/draft", mode)
         with acting(stand_ins, CAROL) as carol:
-            assert not seen(carol, closed, "nightly")
-            assert seen(carol, other, "nightly")
+            assert seen(carol, "gauges/draft", "nightly") == ({1} if mode == 0o644 else set())
+            # It was replaced, and what came back is a copy.
+            assert (seen(carol, "gauges/level"), seen(carol, "gauges/level", "nightly")) == (
+                {2},
+                set(),
+            )
     with acting(stand_ins, ALICE) as alice:
         alice.purge("gauges/draft")
     left = stand_ins.connect().open_snapshot("nightly")

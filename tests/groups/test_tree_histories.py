@@ -352,7 +352,6 @@ class History:
 
 @pytest.mark.timeout(300 + 10 * HISTORIES)
 @pytest.mark.parametrize("series", range(3))
-@pytest.mark.xfail(reason="format 9 still links replaced arrays")
 def test_random_histories_of_several_users_match_the_model(be, pool, public_dir, series):
     counts = Counter()
 

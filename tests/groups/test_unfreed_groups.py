@@ -34,7 +34,6 @@ def _is_closed(stand_ins: StandIns, uid: int) -> bool:
 
 
 @pytest.mark.parametrize("case", ["moved", "made", "replaced and moved on"])
-@pytest.mark.xfail(reason="format 9 still links replaced arrays")
 def test_an_array_gives_no_right_over_the_one_whose_name_it_took(start_pool, second_user, case):
     stand_ins = start_pool(1, memory="1GiB")
     pool = stand_ins.connect()

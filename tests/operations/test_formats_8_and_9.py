@@ -136,6 +136,8 @@ def test_what_was_replaced_under_format_8_is_closed_and_purged_with_its_successo
     """The snapshot `all` has both arrays as they were before an append. One was moved since."""
     with old_pool("bfc7fe74-killed") as old:
         upgrade_and_start(old)
+        with acting(old, CAROL) as carol:
+            assert not seen(carol, "gauges/level", "all") | seen(carol, "incoming/level", "all")
         with acting(old, ALICE) as alice:
             assert seen(alice, "gauges/level", "all") == seen(alice, "incoming/level", "all") == {7}
             alice.chmod("gauges/level", 0o600)
@@ -154,6 +156,8 @@ def test_what_was_replaced_under_format_8_is_closed_and_purged_with_its_successo
 def test_what_was_replaced_under_format_9_is_closed_with_its_successor() -> None:
     with old_pool("406616a7-killed") as old:
         upgrade_and_start(old)
+        with acting(old, CAROL) as carol:
+            assert not seen(carol, "gauges/level", "all")
         with acting(old, ALICE) as alice:
             assert seen(alice, "gauges/level", "all") == {7}
             alice.chmod("gauges/level", 0o600)

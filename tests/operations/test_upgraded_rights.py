@@ -1,11 +1,15 @@
-"""A restore of a snapshot from before the upgrade keeps to the rules of any other."""
+"""Snapshots from before an upgrade stay as closed, and are restored by the rules of any other."""
+
+import json
+import os
 
 import pytest
 
 import saltpan
-from formats.contents import ALICE, MALLORY
+from formats.contents import ALICE, BOB, MALLORY, PROJECT
 from formats.releases import old_pool
 from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
+from security.users import seen
 
 
 @pytest.mark.filterwarnings("ignore:.*stayed as they were")
@@ -30,3 +34,40 @@ def test_a_restore_keeps_out_of_a_strangers_group_of_the_same_name(tmp_path):
         assert restore_snapshot(pool, "all", "results/bob") == ["results/bob/t"]
         assert pool.open_group("squatted").owner == ALICE
         assert restore_snapshot(pool, "all", "squatted/t") == ["squatted/t"]
+
+
+def _connect_as(old, uid: int) -> saltpan.Pool:
+    groups = os.getgroups()
+    os.setgroups([PROJECT] * (uid != MALLORY))
+    os.setegid(uid), os.seteuid(uid)
+    try:
+        return old.connect(1)
+    finally:
+        os.seteuid(0), os.setegid(0), os.setgroups(groups)
+
+
+@pytest.mark.usefixtures("second_user")
+def test_every_version_that_format_9_closed_stays_closed():
+    """What was open stays so for the snapshot's maker and the array's owner."""
+    makers = {"alices": ALICE, "bobs": BOB, "mallorys": MALLORY, "nightly": 0}
+    with old_pool("668aae01-rights") as old:
+        old.command("upgrade")
+        old.up()
+        pool, expected = old.connect(), json.loads((old.dir / "expected.json").read_text())
+        saved = {(label, name) for label in makers for name in pool.open_snapshot(label)}
+        assert all(seen(pool, name, label) == {7} for label, name in saved)
+        for uid in (ALICE, BOB, MALLORY):
+            before = {(*each.split(":"),) for each in expected[str(uid)]}
+            theirs = _connect_as(old, uid)
+            now = {(label, name) for label, name in saved if seen(theirs, name, label)}
+            assert now <= before < saved
+            for label, name in before - now:
+                owner = BOB if "given" in name else ALICE
+                holds = any(makers[it] == uid for it, each in saved if each == name)
+                assert uid != owner, (label, name)
+                assert not holds, (uid, label, name)
+
+        alice = _connect_as(old, ALICE)
+        for name in ("twice/moved-moved", "restored/gone"):
+            alice.purge(name)
+        assert {"twice/moved", "restored/gone"}.isdisjoint(pool.open_snapshot("bobs"))

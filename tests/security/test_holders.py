@@ -47,7 +47,6 @@ def at_version(pool: saltpan.Pool, fixed: saltpan.Snapshot) -> saltpan.Array:
     return saltpan.Array(pool, fixed["d/a"]._describe(), Pin(fixed.version))
 
 
-@pytest.mark.xfail(reason="format 9 still links replaced arrays")
 def test_a_new_view_and_a_new_pin_outlast_a_replacement(stand_ins, pool):
     publish(stand_ins, 4 * MIB)
     alice, bob = connect_as(stand_ins, ALICE), connect_as(stand_ins, BOB)
@@ -56,7 +55,6 @@ def test_a_new_view_and_a_new_pin_outlast_a_replacement(stand_ins, pool):
         assert {*np.unique(fixed["d/a"][:]), *np.unique(view)} == {7}
 
 
-@pytest.mark.xfail(reason="format 9 still links replaced arrays")
 def test_a_copy_of_a_pin_works_on_another_node_for_its_holder_alone(stand_ins, pool):
     publish(stand_ins)
     alice, carol = connect_as(stand_ins, ALICE), connect_as(stand_ins, CAROL)

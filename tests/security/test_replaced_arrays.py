@@ -62,7 +62,6 @@ def gauges(stand_ins, pool):
 
 
 @pytest.mark.parametrize("way", REPLACEMENTS)
-@pytest.mark.xfail(reason="format 9 still links replaced arrays")
 def test_closing_an_array_closes_the_snapshots_of_what_it_replaced(gauges, pool, way):
     """USR1. Bob's own snapshot of a replaced array is his until a purge, as a copy would be."""
     with acting(gauges, ALICE) as alice:
@@ -109,7 +108,6 @@ def test_an_array_stays_closed_and_can_be_purged_once_what_replaced_it_is_gone(g
     assert LEVEL not in pool.open_snapshot("bobs")
 
 
-@pytest.mark.xfail(reason="format 9 still links replaced arrays")
 def test_a_replaced_array_stays_its_last_owners(gauges, pool):
     with acting(gauges, ALICE) as alice:
         write_step(alice, "gauges", append_dim="time")
@@ -125,7 +123,6 @@ def test_a_replaced_array_stays_its_last_owners(gauges, pool):
 
 
 @pytest.mark.parametrize("source", ["snapshot", "backup"])
-@pytest.mark.xfail(reason="format 9 still links replaced arrays")
 def test_the_copy_of_a_deleted_array_is_private_unless_asked(gauges, pool, tmp_path, source):
     back_up(pool, "", tmp_path / "saved")
     restore = {

@@ -1,5 +1,6 @@
 //! A named snapshot. It may list millions of arrays, so its clones share them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
@@ -25,6 +26,14 @@ impl From<SnapshotInfo> for Snapshot {
         let groups = groups.into_iter().map(Arc::new).collect();
         Self { name, owner, version, created_s, arrays, groups, ancestors }
     }
+}
+
+/// Which arrays are taken out of other users' snapshots, and up to when.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Purge {
+    pub version: Version,
+    /// The arrays, each with its owner at that version.
+    pub owners: BTreeMap<ArrayId, u32>,
 }
 
 /// Arrays in the order of their names.

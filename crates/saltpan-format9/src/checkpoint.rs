@@ -74,6 +74,7 @@ pub fn from_format_8(
 /// Format 9's first leader would have adopted its rules before any other command.
 fn named_state(mut directory: Directory) -> Result<Vec<u8>> {
     directory.adopt_rules(Rules::Format9);
+    directory.arrays.unlink_successors();
     Ok(directory.to_named()?)
 }
 

@@ -118,10 +118,6 @@ pub enum Edit {
     SetStorage { name: String, storage: String },
     /// Changes who may use an array or a group. Only an operator may give it away.
     SetAccess { name: String, owner: Option<u32>, group: Option<u32>, mode: Option<u16> },
-    /// Says that an array is a restored copy of another. Once that has been deleted or replaced, `chmod` and
-    /// `purge` of the copy reach it too. It does nothing if that is another owner's, or is in no snapshot.
-    /// One that is renamed over another of the same owner needs no such edit.
-    Succeed { name: String, predecessor: ArrayId },
     /// Changes nothing, and fails unless another transaction still holds its locks. So breaking them
     /// refuses the work that they guard. `name` is what it has locked, for the error.
     ExpectLocked { name: String, by: TxnId },
@@ -154,7 +150,6 @@ impl Edit {
             | Self::SetLayout { name, .. }
             | Self::SetDims { name, .. }
             | Self::SetStorage { name, .. }
-            | Self::Succeed { name, .. }
             | Self::ExpectLocked { name, .. }
             | Self::SetAccess { name, .. } => (std::slice::from_ref(name), &[][..]),
         };

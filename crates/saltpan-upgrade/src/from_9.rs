@@ -23,7 +23,7 @@ pub(crate) fn with_new_fields(old: &[u8]) -> Result<Vec<u8>> {
     let add = |to: &mut Record, name| to.set_raw(name, additions.raw(name)?.to_vec());
     add(&mut directory, "uncertain_versions")?;
     directory.edit("arrays", |arrays| {
-        ["released", "successions", "write_history"].into_iter().try_for_each(|it| add(arrays, it))
+        ["released", "write_history"].into_iter().try_for_each(|it| add(arrays, it))
     })?;
     directory.edit("outcomes", |outcomes| outcomes.edit_each("logs", convert_answers))?;
     directory.to_bytes()

@@ -45,21 +45,14 @@ class HiddenTree:
         self._edit([])  # The listing was of the same stage.
         return {info.name[start:]: Array(self._pool, info) for info in listed}
 
-    def finish(
-        self, texts: Mapping[str, Texts], accesses: Mapping[str, Access], sources: Mapping[str, int]
-    ) -> None:
-        """Give some groups other attributes and layouts, and then give out permissions.
-
-        `sources` has the ids of the arrays that the copies bring back.
-        """
+    def finish(self, texts: Mapping[str, Texts], accesses: Mapping[str, Access]) -> None:
+        """Give some groups other attributes and layouts, and then give out permissions."""
         edits: list[_Edit] = []
         for name, (attrs, layout) in texts.items():
             edits.append(("SetAttrs", {"name": self.name_of(name), "attrs": attrs}))
             edits.append(("SetLayout", {"name": self.name_of(name), "layout": layout}))
         for name, access in accesses.items():
             edits.append(("SetAccess", {"name": self.name_of(name), **access._asdict()}))
-        for name, id in sources.items():
-            edits.append(("Succeed", {"name": self.name_of(name), "predecessor": id}))
         self._edit(edits)
 
     @staticmethod

@@ -51,6 +51,9 @@ class Placement:
         """Live groups, at any depth, whose hidden copies take their place."""
         self.carried: list[str] = []
         """Live arrays and trees that stay, and move into those."""
+        homes = {each.id: name for name, each in wanted.items()}
+        self._strays = {at for at, it in live.arrays.items() if homes.get(it.id, at) != at}
+        """Live arrays that are themselves restored, under other names."""
         self._least_weight = cache(self._find_least_weight)
         tops = [it for home, names in self._children.items() if home not in wanted for it in names]
         moved = (it for it in wanted if parent_of(it) not in wanted or parent_of(it) in live.groups)
@@ -70,6 +73,13 @@ class Placement:
                 revision.expect(live.groups[name].id, name, tree=live.version)
             else:
                 revision.expect_access(live.arrays[name])
+        # A purge takes what was deleted under its name, and this name was never theirs.
+        aside = {
+            at: hidden(f"{live.arrays[at].id:x}") for at in self.replaced if at in self._strays
+        }
+        revision.rename(aside)
+        for name in aside.values():
+            revision.delete(name)
         revision.rename({name: hidden(name) for name in self.carried})
         revision.rename({hidden(name): name for name in self.replaced}, replace=True)
         revision.rename({name: hidden(name) for name in self.reordered})
@@ -98,7 +108,7 @@ class Placement:
         saved = [it for it in self._children.get(group, ()) if it not in live.groups]
         now = [it for it in self._live_children.get(group, ()) if it in live.arrays]
         now = [it for it in now if it in self._wanted]
-        return saved[: len(now)] != now
+        return saved[: len(now)] != now or not self._strays.isdisjoint(now)
 
     def _is_swapped(self, group: str) -> bool:
         return (

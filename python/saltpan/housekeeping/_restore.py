@@ -193,9 +193,7 @@ class Restore:
         swapped, merged = plan.placement.swapped, {*plan.placement.merged}
         accesses = {name: it for name, it in plan.accesses.items() if name not in merged}
         accesses |= {name: Access.of(plan.live.groups[name]) for name in swapped}
-        saved_ids = {} if self._to else {at: self._wanted[at].id for at in self._array_names()}
-        sources = {at: id for at, id in saved_ids.items() if id is not None}
-        hidden.finish({name: plan.records.texts[name] for name in swapped}, accesses, sources)
+        hidden.finish({name: plan.records.texts[name] for name in swapped}, accesses)
 
     def _revise(self, revision: Revision, hidden: HiddenTree, plan: _Plan) -> None:
         live, merged = plan.live, {*plan.placement.merged}

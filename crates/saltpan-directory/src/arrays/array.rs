@@ -11,8 +11,8 @@ use super::edit::Edit;
 use super::map::VersionedMap;
 use super::metadata::Metadata;
 use super::mosaic::Mosaics;
+use super::stamps::Stamp;
 use super::tiles::TileSegment;
-use super::write_history::Stamp;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::series::SeriesTable;
@@ -82,6 +82,10 @@ pub(crate) struct Array {
     pinners: Pinners,
     /// A segment outlasts every epoch that sees it, so a version is whole if its epoch is here.
     epochs: BTreeMap<Version, Epoch>,
+    /// Once it is deleted, the group that its name was in after that commit. A purge finds it there,
+    /// wherever the group moves.
+    #[serde(default)]
+    pub last_group: Option<ArrayId>,
 }
 
 impl Array {
@@ -109,6 +113,7 @@ impl Array {
             snapshots: BTreeMap::new(),
             pinners: Pinners::new(),
             epochs: BTreeMap::from([(version, epoch)]),
+            last_group: None,
         }
     }
 

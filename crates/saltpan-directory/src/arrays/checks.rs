@@ -1,6 +1,6 @@
 //! Whether a user may do something with an array's bytes. A refusal gives the array's present name.
 
-use saltpan_proto::{Access, ArrayId, Error, Intent, Result, STAGING_PREFIX, User, Version};
+use saltpan_proto::{Access, ArrayId, Error, Intent, Result, User, Version};
 
 use super::{Array, Arrays, Epoch};
 use crate::budget::{StepBudget, VISIT_STEPS};
@@ -48,22 +48,8 @@ impl Arrays {
         }
     }
 
-    /// Its permissions, or if it has been replaced, those of its newest form.
-    pub fn access_now(&self, array: &Array) -> Access {
-        match self.successions.newest(array.id).filter(|_| array.is_deleted()) {
-            Some((newest, last)) => {
-                let has_name =
-                    |it: &&Array| !it.is_deleted() && !self.name(it.id).starts_with(STAGING_PREFIX);
-                self.get(newest).filter(has_name).map_or(last, |it| it.access)
-            }
-            None => array.access,
-        }
-    }
-
-    /// A successor closes an array, but never opens it: any colleague can rename one over another.
     pub fn check_may_read(&self, array: &Array, user: &User) -> Result<()> {
-        let may_read = array.may_read(user) && self.access_now(array).may_read(user);
-        if may_read { Ok(()) } else { Err(self.denied(array, user, "read")) }
+        if array.may_read(user) { Ok(()) } else { Err(self.denied(array, user, "read")) }
     }
 
     /// See [`Query::Accesses`](saltpan_proto::directory::Query::Accesses). These are what
@@ -74,12 +60,12 @@ impl Arrays {
             ((is_kept || !it.snapshots.is_empty()) && !it.is_group) || self.existing(id).is_ok()
         };
         let Some(array) = self.get(id).filter(counts) else { return Vec::new() };
-        let last = self.access_now(array);
+        let last = array.access;
         let is_deleted = self.existing(id).is_err();
         let now = if is_deleted { Access { mode: last.mode & 0o700, ..last } } else { last };
         let replaced = array.epoch(version).and_then(|it| it.last_access).filter(|_| is_kept);
         let purged = (version < array.purged_at).then_some(Access { mode: 0o600, ..now });
-        [now, last, array.access].into_iter().chain(replaced).chain(purged).collect()
+        [now, last].into_iter().chain(replaced).chain(purged).collect()
     }
 
     pub fn check_may_write(&self, array: &Array, user: &User) -> Result<()> {
@@ -101,7 +87,7 @@ impl Arrays {
         epoch: Epoch,
     ) -> Result<()> {
         let may_read = |access: Access| access.may_read(user) || access.may_manage(user);
-        let why = if version < array.purged_at && !self.access_now(array).may_manage(user) {
+        let why = if version < array.purged_at && !array.access.may_manage(user) {
             "its owner has purged the old versions"
         } else if !epoch.last_access.is_none_or(may_read) {
             "that version was replaced while it was closed to this user"
@@ -127,7 +113,7 @@ impl Arrays {
         epoch: Epoch,
     ) -> bool {
         let is_withdrawn = version < array.purged_at
-            || (user.uid != self.access_now(array).owner && self.existing(array.id).is_err());
+            || (user.uid != array.access.owner && self.existing(array.id).is_err());
         let versions = epoch.from..epoch.until;
         let is_held = || {
             array.snapshots.range(versions.clone()).any(|(_, &uid)| uid == user.uid)
@@ -156,7 +142,7 @@ impl Arrays {
             user.uid,
             array.kind(),
             self.name(array.id),
-            self.access_now(array).owner
+            array.access.owner
         ))
     }
 

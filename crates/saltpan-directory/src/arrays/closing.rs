@@ -2,7 +2,7 @@
 //!
 //! So an owner can close an array, overwrite what must not be seen, and open it again.
 
-use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, Version};
+use saltpan_proto::{Access, ArrayId, Version};
 
 use super::Arrays;
 
@@ -21,16 +21,8 @@ impl Arrays {
         if is_public(now) || (!array.is_deleted() && is_done()) {
             return;
         }
-        let mut forms = self.successions.forms_with(id);
-        forms.retain(|&form| {
-            self.get(form).is_some_and(|it| it.past_accesses().any(|then| both(then, now) != then))
-        });
-        // A hidden copy may never take the array's place.
-        if forms.is_empty() || self.name(id).starts_with(STAGING_PREFIX) {
-            return;
-        }
-        for form in forms {
-            self.update(form, |array| array.change_past_accesses(|then| both(then, now)));
+        if array.past_accesses().any(|then| both(then, now) != then) {
+            self.update(id, |array| array.change_past_accesses(|then| both(then, now)));
         }
     }
 }

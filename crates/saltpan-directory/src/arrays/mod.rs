@@ -9,7 +9,6 @@ mod copies;
 mod edit;
 mod holds;
 mod joining;
-mod links;
 mod live;
 mod map;
 mod map_at;
@@ -17,7 +16,7 @@ mod metadata;
 mod mosaic;
 mod retired;
 mod segment;
-mod successions;
+mod stamps;
 mod tiles;
 mod unjoined;
 mod write_history;
@@ -43,7 +42,6 @@ pub(crate) use self::map_at::MapAt;
 pub(crate) use self::metadata::Metadata;
 pub(crate) use self::mosaic::{Adjoining, MAX_MEMBERS, Member, Mosaic, Mosaics, adjoining};
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
-pub(crate) use self::successions::Successions;
 pub(crate) use self::tiles::TileSegment;
 pub(crate) use self::write_history::WriteHistory;
 use crate::budget::{COLLECTION_STEPS, PUBLISHING, StepBudget};
@@ -92,7 +90,6 @@ pub(crate) struct Arrays {
     #[serde(skip)]
     pub copies: Copies,
     pub doubts: Doubts,
-    pub successions: Successions,
     pub write_history: WriteHistory,
     /// Those that an entry has made or updated, while a rebuild wants to know.
     #[serde(skip)]
@@ -194,10 +191,6 @@ impl Arrays {
         change(array);
         self.write_history.take_from(array);
         self.copies.add(array);
-        let newest = self.successions.newest(id);
-        if newest.is_some_and(|it| it != (id, array.access)) && self.tree.is_visible(id) {
-            self.successions.set_newest(id, array.access);
-        }
         if before != (array.last_write, array.is_deleted()) {
             array.modified_s = self.unix_s;
             self.changed.push((id, before.0));
@@ -217,7 +210,6 @@ impl Arrays {
         if array.has_no_versions() {
             self.by_id.remove(&id);
             self.write_history.remove(id);
-            self.successions.remove(id, |form| self.tree.is_visible(form));
         } else {
             self.description_bytes += array.description_bytes();
             self.usage.recharge(owner_of(array), Cost::default(), array.owners_cost());

@@ -76,18 +76,24 @@ impl Directory {
     }
 
     pub(crate) fn go_on_freeing(&mut self) {
-        self.free_deleted(Vec::from_iter(self.arrays.tree.deleted_tops().take(MAX_FREED_TOPS)));
+        let tops = Vec::from_iter(self.arrays.tree.deleted_tops().take(MAX_FREED_TOPS));
+        self.free_some(tops, false);
         self.free_discarded();
     }
 
     /// Frees deleted subtrees for a bounded time, and at least one node of each. The leader has the rest
     /// freed later. Until then it only takes room: nothing can find or write it.
     pub(crate) fn free_deleted(&mut self, tops: impl IntoIterator<Item = ArrayId>) {
+        self.free_some(tops, true);
+    }
+
+    /// Only in the entry that has deleted them, `is_prompt`, do the names still say what became of their groups.
+    fn free_some(&mut self, tops: impl IntoIterator<Item = ArrayId>, is_prompt: bool) {
         let budget = StepBudget::of_steps(FREEING_STEPS);
         for top in tops {
             while let Some(id) = self.arrays.tree.next_to_free(top) {
                 let steps = FREE_STEPS + self.arrays.tree.steps_to_reach(id);
-                self.free(id);
+                self.free(id, is_prompt);
                 if !budget.try_spend(steps) {
                     break;
                 }
@@ -95,16 +101,17 @@ impl Directory {
         }
     }
 
-    fn free(&mut self, id: ArrayId) {
+    fn free(&mut self, id: ArrayId, is_prompt: bool) {
         let (name, published_at) = (self.arrays.name(id), self.arrays.published_at(id));
         let version = self.version;
-        self.note_successor(id, &name);
+        let home = name.rsplit_once('/').filter(|_| is_prompt);
+        let last_group = home.and_then(|(home, _)| self.arrays.tree.find(home));
         self.arrays.tree.free(id);
         self.arrays.update(id, |array| {
             array.map.clear(version);
             array.overlay.clear(version);
             array.close_epoch(version);
-            array.last_overwrite = version;
+            (array.last_overwrite, array.last_group) = (version, last_group);
             (array.spec.name, array.published_at) = (name, published_at);
             // Its readers are not given that, and a snapshot has its own copy.
             array.metadata = Metadata::default();

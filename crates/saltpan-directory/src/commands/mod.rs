@@ -26,6 +26,4 @@ pub(crate) mod shard_reports;
 mod snapshot_deletion;
 mod snapshots;
 pub(crate) mod staging;
-mod successors;
-mod unfreed;
 mod validation;

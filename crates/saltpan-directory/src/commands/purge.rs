@@ -5,7 +5,6 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use saltpan_proto::{ArrayId, Conflict, Result, User, Version, check_name};
-use serde::{Deserialize, Serialize};
 
 use crate::Directory;
 use crate::arrays::Array;
@@ -13,23 +12,15 @@ use crate::catalog::Unfinished;
 use crate::commands::conditions::is_later;
 use crate::footprint::{weight_of_copy, weight_of_purged};
 use crate::rules::names::not_owned;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Purge, Snapshot};
 
 /// The most names in one answer.
 const PAGE_NAMES: usize = 256;
 
-/// Which arrays' past is taken away, and up to when.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Purge {
-    pub version: Version,
-    /// The arrays, each with its owner at that version.
-    pub owners: BTreeMap<ArrayId, u32>,
-}
-
 impl Directory {
     /// Removes the array `name` from other users' snapshots, and closes to them every version before
     /// this one. Deleted arrays that had the name are purged too: they are the usual reason. So are those
-    /// that a snapshot has under this name, which may have been renamed since, and all the forms of each.
+    /// that a snapshot has under this name, which may have been renamed since.
     pub(crate) fn purge(
         &mut self,
         user: &User,
@@ -50,8 +41,15 @@ impl Directory {
     ) -> Result<Purge> {
         check_name(name)?;
         self.arrays.doubts.check_name(name)?;
-        let deleted = (self.arrays.old())
-            .filter(|it| it.is_deleted() && it.spec.name == name && it.target.is_none());
+        let (home, leaf) = name.rsplit_once('/').unwrap_or(("", name));
+        let group = self.arrays.tree.find(home);
+        let was_here = |it: &Array| {
+            it.spec.name == name
+                || (group.is_some() && it.last_group == group)
+                    && it.spec.name.rsplit('/').next() == Some(leaf)
+        };
+        let deleted =
+            self.arrays.old().filter(|it| it.is_deleted() && it.target.is_none() && was_here(it));
         let in_doubt = self.arrays.doubts.deleted_snapshots();
         let snapshots = self.catalog.snapshots.values().map(Arc::as_ref).chain(in_doubt);
         let listed = snapshots.filter_map(|snapshot| Some(snapshot.arrays.named(name)?.id));
@@ -60,33 +58,21 @@ impl Directory {
             capture.has(array).then_some(array.id)
         });
         let named = self.names().named(name).into_iter().map(|it| it.id);
-        let mut found = BTreeSet::from_iter(named.chain(listed).chain(captured));
-        let deleted =
-            Vec::from_iter(deleted.map(|it| it.id).chain(self.arrays.tree.find_deleted(name)));
-        let successions = &self.arrays.successions;
-        let former = deleted.iter().filter_map(|&id| successions.key_of(id));
-        let mut keys = BTreeSet::from_iter(former.chain(successions.last_named(name)));
-        // An array that was only rewritten under this name, and lives on under another, is not meant.
-        keys.retain(|&key| !successions.forms(key).any(|id| self.arrays.tree.is_visible(id)));
-        keys.extend(found.iter().filter_map(|&id| successions.key_of(id)));
-        found.extend(deleted.into_iter().filter(|&id| successions.key_of(id).is_none()));
-        found.extend(keys.into_iter().flat_map(|key| successions.forms(key)));
+        let deleted = deleted.map(|it| it.id).chain(self.arrays.tree.find_deleted(name));
+        let found = BTreeSet::from_iter(named.chain(listed).chain(captured).chain(deleted));
         let found = found.into_iter().filter_map(|id| self.arrays.get(id));
         let found = Vec::from_iter(found.filter(|it| !it.is_group));
         let Some(any) = found.first() else {
             return self.names().named(name).map(|_| Purge::default());
         };
-        let managed =
-            || found.iter().filter(|array| self.arrays.access_now(array).may_manage(user));
-        let owners = BTreeMap::from_iter(
-            managed().map(|array| (array.id, self.arrays.access_now(array).owner)),
-        );
+        let managed = || found.iter().filter(|array| array.access.may_manage(user));
+        let owners = BTreeMap::from_iter(managed().map(|array| (array.id, array.access.owner)));
         let last_change = |array: &&Array| {
             let last_snapshot = array.snapshots.keys().next_back().copied().unwrap_or_default();
             array.last_write.max(last_snapshot).max(self.names().entry_version(array.id))
         };
         if owners.is_empty() {
-            return Err(not_owned("array", name, self.arrays.access_now(any).owner));
+            return Err(not_owned("array", name, any.access.owner));
         } else if managed().any(|array| is_later(last_change(array), unchanged_since)) {
             return Err(Conflict::Changed.of(name));
         }
@@ -106,7 +92,7 @@ impl Directory {
         let mut removed: BTreeMap<(Version, u32), Vec<ArrayId>> = BTreeMap::new();
         for (&id, &owner) in &purge.owners {
             let Some(array) = self.arrays.get(id) else { continue };
-            let owners = [owner, self.arrays.access_now(array).owner];
+            let owners = [owner, array.access.owner];
             self.arrays.update(id, |array| {
                 array.purged_at = array.purged_at.max(purge.version);
                 for snapshot in

@@ -8,6 +8,5 @@ mod opening;
 pub(crate) mod records;
 mod replay;
 mod settling;
-mod trial;
 
 pub use self::replay::Replay;

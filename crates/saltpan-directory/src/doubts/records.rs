@@ -6,8 +6,7 @@ use std::ops::Bound;
 use saltpan_proto::{Doubt, Error, Outcome, Reason, Result, STAGING_PREFIX, TxnId, User};
 use serde::{Deserialize, Serialize};
 
-use crate::commands::purge::Purge;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Purge, Snapshot};
 
 /// A page of doubts ends with the one that takes it past this many names and transactions.
 const PAGE_ITEMS: usize = 1024;
@@ -318,6 +317,6 @@ impl Record {
 }
 
 /// The groups above a name, and then the name.
-pub(crate) fn outermost_first(name: &str) -> impl Iterator<Item = &str> {
+pub(super) fn outermost_first(name: &str) -> impl Iterator<Item = &str> {
     name.match_indices('/').map(|(end, _)| &name[..end]).chain([name])
 }

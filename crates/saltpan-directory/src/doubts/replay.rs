@@ -8,9 +8,9 @@ use saltpan_proto::{ArrayId, CatalogChange, Doubt, GroupInfo, SnapshotInfo, TxnI
 use super::records::{Other, Record, outermost_first, with_inner};
 use crate::Directory;
 use crate::arrays::Arrays;
-use crate::commands::purge::Purge;
 use crate::outcomes::{Outcomes, TxnState};
 use crate::rules::names::Names;
+use crate::snapshot::Purge;
 use crate::tree::{STAGING, Tree};
 
 /// A directory that is being rebuilt.

@@ -14,14 +14,6 @@ use crate::budget::StepBudget;
 use crate::snapshot::Snapshot;
 use crate::tree::STAGING;
 
-/// What the arrays that an undo makes again are to hold.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Copies {
-    WithBytes,
-    /// For a trial, which has no series.
-    Blank,
-}
-
 impl Directory {
     /// The ids of what undoing has to make again come from `fresh_id`.
     pub(crate) fn settle_doubt(
@@ -49,7 +41,7 @@ impl Directory {
             Error::not_found(format!("no change {id} is in doubt; `saltpan doubts` lists them"))
         })?;
         if outcome == Outcome::Refused
-            && let Err(error) = self.restore_names(&record.doubt, fresh_id, Copies::WithBytes)
+            && let Err(error) = self.restore_names(&record.doubt, fresh_id)
         {
             self.arrays.doubts.insert(record);
             return Err(error);
@@ -141,12 +133,7 @@ impl Directory {
 
     /// Makes all that is at or under a doubt's names as its first snapshot has it. An array is a new
     /// one if its bytes have changed, as after any restore.
-    pub(super) fn restore_names(
-        &mut self,
-        doubt: &Doubt,
-        fresh_id: ArrayId,
-        kind: Copies,
-    ) -> Result<()> {
+    fn restore_names(&mut self, doubt: &Doubt, fresh_id: ArrayId) -> Result<()> {
         let before = doubt.before.as_ref().map(|name| self.names().snapshot(name)).transpose()?;
         let (version, arrays, groups) = before.map_or_else(Default::default, |it: &Snapshot| {
             let groups = Vec::from_iter(it.groups.iter().map(|group| GroupInfo::clone(group)));
@@ -159,7 +146,7 @@ impl Directory {
         let present = Vec::from_iter(present.iter().map(|it| it.id));
         let mut fresh_ids = (0..).map(|number| fresh_id.derived(number));
         let changed = arrays.iter().filter(|it| !intact.contains(&it.id));
-        let copies = self.copy_all(changed.zip(&mut fresh_ids), version, kind)?;
+        let copies = self.copy_all(changed.zip(&mut fresh_ids), version)?;
 
         // Nothing fails from here on.
         let now = self.version;
@@ -177,15 +164,7 @@ impl Directory {
         }
         unused.iter().for_each(|&id| self.arrays.tree.delete(id, now));
         self.free_deleted(unused);
-        copies.into_iter().for_each(|(original, copy)| self.join_copy(original, copy));
         Ok(())
-    }
-
-    /// Snapshots name the original, and what closes the copy must close them.
-    fn join_copy(&mut self, original: ArrayId, copy: ArrayId) {
-        if let Some(access) = self.arrays.get(copy).map(|it| it.access) {
-            self.arrays.successions.join([original, copy], access);
-        }
     }
 
     /// Makes hidden arrays that share the bytes which others had at `version`: all of them, or none.
@@ -194,7 +173,6 @@ impl Directory {
         &mut self,
         mut originals: impl Iterator<Item = (&'a ArrayInfo, ArrayId)>,
         version: Version,
-        kind: Copies,
     ) -> Result<BTreeMap<ArrayId, ArrayId>> {
         let (mut copies, now) = (BTreeMap::new(), self.version);
         let copied = originals.try_for_each(|(original, id)| {
@@ -208,7 +186,7 @@ impl Directory {
             self.arrays.tree.insert(id, &name, false);
             self.arrays.tree.attach(id, (STAGING, &leaf), None, now);
             copies.insert(original.id, id);
-            if bytes.is_empty() || kind == Copies::Blank {
+            if bytes.is_empty() {
                 return Ok(());
             }
             let (source, budget) = ((original.id, version), StepBudget::unlimited());
@@ -247,7 +225,7 @@ impl Directory {
     }
 }
 
-pub(super) fn may_settle(user: &User, doubt: &Doubt) -> bool {
+fn may_settle(user: &User, doubt: &Doubt) -> bool {
     user.operator || doubt.owner == Some(user.uid)
 }
 

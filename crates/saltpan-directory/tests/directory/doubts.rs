@@ -10,7 +10,7 @@ use saltpan_proto::{
     Result, TreePage, TxnId, Version,
 };
 
-use crate::pool::{Pool, spec, update, user};
+use crate::pool::{Pool, spec, update};
 
 impl Pool {
     /// Returns the directory as it is. What is logged from now on is not known to be committed.
@@ -581,13 +581,6 @@ fn with_tail_in_doubt(tail: &[Step]) -> Pool {
     pool
 }
 
-/// What the leader says before it logs a decision.
-fn leaders_check(pool: &mut Pool, uid: u32, doubt: u64, outcome: Outcome) -> Result<()> {
-    let (txn, change) = (pool.txn(0), CatalogChange::Settle { doubt, outcome });
-    let command = Command::Catalog { txn, user: user(uid), change, fresh_id: ArrayId(1 << 50) };
-    pool.directory.check_may_undo(&command)
-}
-
 /// Whether purging one array takes another from a snapshot of both.
 fn a_purge_takes_two(mut pool: Pool) -> bool {
     // A purge also takes what a snapshot has under that name.
@@ -606,48 +599,34 @@ fn a_purge_takes_two(mut pool: Pool) -> bool {
     })
 }
 
+/// OPS23, RBK5.
 #[test]
-fn the_leader_refuses_an_undo_that_would_leave_two_arrays_joined() {
+fn an_undone_rename_leaves_two_separate_arrays() {
     let mv = |from, to| Step::Edit(rename(from, to));
     let (create, write) =
         (|it: &str| Step::Create(it.into()), |it: &str| Step::Write(it.into(), 0));
     let tails = [
-        (true, vec![mv("draft", "result")]),
-        (true, vec![mv("draft", "result"), write("result")]),
-        (true, vec![mv("draft", "result"), Step::Edit(delete("result"))]),
-        (true, vec![mv("result", "old"), mv("draft", "result"), write("result")]),
-        (false, vec![mv("result", "old"), mv("draft", "result")]),
-        (false, vec![mv("result", "old"), create("result"), write("result")]),
-        (false, vec![create("new"), write("new"), mv("new", "result")]),
-        (false, vec![Step::Edit(delete("result")), mv("draft", "result")]),
-        (false, vec![write("result")]),
+        vec![mv("draft", "result")],
+        vec![mv("draft", "result"), write("result")],
+        vec![mv("draft", "result"), Step::Edit(delete("result"))],
+        vec![mv("result", "old"), mv("draft", "result"), write("result")],
+        vec![mv("result", "old"), mv("draft", "result")],
+        vec![mv("result", "old"), create("result"), write("result")],
+        vec![create("new"), write("new"), mv("new", "result")],
+        vec![Step::Edit(delete("result")), mv("draft", "result")],
+        vec![write("result")],
     ];
-    for (is_refused, tail) in tails {
+    for tail in tails {
         let mut pool = with_tail_in_doubt(&tail);
-        let id = pool.doubts()[0].id;
-        let answer = leaders_check(&mut pool, 1, id, Outcome::Refused);
-        assert_eq!(answer.is_err(), is_refused, "{tail:?}: {answer:?}");
-        assert_eq!(leaders_check(&mut pool, 1, id, Outcome::Committed), Ok(()));
-        assert_eq!(leaders_check(&mut pool, 2, id, Outcome::Refused), Ok(()), "the log refuses it");
         pool.settle_all(Outcome::Refused);
-        assert_eq!(a_purge_takes_two(pool), is_refused, "{tail:?}");
+        assert_eq!(pool.contents(None), pool.contents(Some("nightly")), "{tail:?}");
+        assert!(!a_purge_takes_two(pool), "{tail:?}");
     }
-}
-
-#[test]
-fn arrays_that_an_earlier_release_left_joined_stop_no_undo() {
-    let mut pool = with_tail_in_doubt(&[Step::Edit(rename("draft", "result"))]);
-    pool.settle_all(Outcome::Refused);
-    let certain = pool.start_tail();
-    take(&mut pool, Step::Write("draft".into(), 0)).expect("it is back");
-    pool.rebuild(certain);
-    let id = pool.doubts()[0].id;
-    assert_eq!(leaders_check(&mut pool, 1, id, Outcome::Refused), Ok(()));
 }
 
 proptest! {
     #[test]
-    fn the_leader_refuses_exactly_the_undos_after_which_a_purge_takes_two_arrays(
+    fn after_no_undo_does_a_purge_take_two_arrays(
         start in prop::collection::vec(step(), 0..40),
         tail in prop::collection::vec(step(), 0..30),
     ) {
@@ -657,21 +636,12 @@ proptest! {
         tail.into_iter().for_each(|step| _ = take(&mut pool, step));
         pool.rebuild(certain);
         for Doubt { id, .. } in pool.doubts() {
-            let is_refused = leaders_check(&mut pool, 0, id, Outcome::Refused).is_err();
             let mut undone = pool.clone();
             undone.settle(0, id, Outcome::Refused).expect("an operator may");
             undone.settle_all(Outcome::Committed);
-            prop_assert_eq!(a_purge_takes_two(undone), is_refused);
+            prop_assert!(!a_purge_takes_two(undone));
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "it can only be kept")] // Known issue OPS23.
-fn a_rename_over_another_array_can_be_undone() {
-    let mut pool = with_tail_in_doubt(&[Step::Edit(rename("draft", "result"))]);
-    let id = pool.doubts()[0].id;
-    assert!(leaders_check(&mut pool, 1, id, Outcome::Refused).is_ok(), "it can only be kept");
 }
 
 #[test]

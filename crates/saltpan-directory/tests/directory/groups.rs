@@ -77,44 +77,8 @@ fn command_of(pool: &mut Pool, edit: Edit) -> Command {
     Command::Catalog { txn, user: user(1), change, fresh_id: ArrayId(1 << 50) }
 }
 
+/// OPS25.
 #[test]
-fn the_names_of_a_tree_stay_as_they_are_until_it_has_been_freed() {
-    let mut pool = Pool::new(3);
-    fill(&mut pool, "runs/ocean", 10_000);
-    let deletion = command_of(&mut pool, delete("runs/ocean"));
-    pool.must(deletion.clone());
-    assert_eq!(pool.directory.wait_for_freeing(&deletion), None, "a repeat is answered");
-    let create = |name| Edit::CreateArray { spec: spec(name, &[9]), mode: None };
-    let chown =
-        Edit::SetAccess { name: "runs/ocean/7".into(), owner: Some(2), group: None, mode: None };
-    let held = [
-        create("runs/ocean/9999"),
-        Edit::rename("next", "runs/ocean"),
-        Edit::rename("runs/ocean", "old"),
-        Edit::rename("runs", "old"),
-        replace("next", "runs"),
-        delete("runs/ocean/9999"),
-        chown,
-        chmod("runs/ocean/9999", 0o600),
-    ];
-    let held = held.map(|edit| command_of(&mut pool, edit));
-    for command in &held {
-        assert_eq!(pool.directory.wait_for_freeing(command), Some(Applied::Queued), "{command:?}");
-        assert!(saltpan_directory::Directory::may_wait_for_freeing(command));
-    }
-    for edit in
-        [create("runs/oceans"), create("runs/land/a"), delete("run"), chmod("runs/land", 0o700)]
-    {
-        let command = command_of(&mut pool, edit);
-        assert_eq!(pool.directory.wait_for_freeing(&command), None, "{command:?}");
-    }
-    let mut leader = Leader::new(pool);
-    leader.run_ms(2000);
-    assert!(held.iter().all(|it| leader.pool.directory.wait_for_freeing(it).is_none()));
-}
-
-#[test]
-#[should_panic(expected = "the purge took the deleted array")] // Known issue OPS25.
 fn a_name_that_is_taken_as_its_tree_is_deleted_inherits_nothing() {
     let mut pool = Pool::new(3);
     fill(&mut pool, "ocean", 10_000);
@@ -123,13 +87,13 @@ fn a_name_that_is_taken_as_its_tree_is_deleted_inherits_nothing() {
     let create = Edit::CreateArray { spec: spec("ocean/9999", &[9]), mode: None };
     // Both reach the leader before either is applied.
     let both = [delete("ocean"), create].map(|edit| command_of(&mut pool, edit));
-    assert!(both.iter().all(|it| pool.directory.wait_for_freeing(it).is_none()));
     both.into_iter().for_each(|it| _ = pool.must(it));
     let mut leader = Leader::new(pool);
     leader.run_ms(2000);
     let pool = &mut leader.pool;
-    pool.edit(1, Edit::rename("ocean/9999", "new")).unwrap();
-    pool.catalog(1, CatalogChange::Purge { name: "new".into(), unchanged_since: None }).unwrap();
+    pool.edit(1, Edit::rename("ocean", "new")).unwrap();
+    pool.catalog(1, CatalogChange::Purge { name: "new/9999".into(), unchanged_since: None })
+        .unwrap();
     let purged = Query::Purged { snapshot: "nightly".into(), after: String::new() };
     let Ok(Answer::Purged(names)) = pool.directory.query(&purged) else { panic!() };
     assert!(names.is_empty(), "the purge took the deleted array");

@@ -11,9 +11,9 @@ mod watermark_flush;
 use std::time::Duration;
 
 use raft::ReadState;
-use saltpan_directory::{Directory, Scheduler};
+use saltpan_directory::Scheduler;
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId, Version, schema};
+use saltpan_proto::{Error, NodeId, Version};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -33,7 +33,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Attested, Record, Reply, Submission};
+use crate::wire::{Admission, Attested, Reply, Submission};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -81,21 +81,6 @@ impl Leadership {
         {
             let why = format!("this process has not joined the pool as node {node}");
             return drop(responder.send(Reply::Applied(Err(Error::unavailable(why)))));
-        }
-        // Few commands are held back, so they are decoded only in the states that call for it.
-        let (directory, is_behind) = (&state.directory, self.scheduler.is_none());
-        if (is_behind || directory.has_doubts() || directory.has_unfreed_groups())
-            && let Ok(Record::Command(command, _)) = schema::decode(&submission.record)
-        {
-            // It may have yet to apply a deletion that has been confirmed.
-            if is_behind && Directory::may_wait_for_freeing(&command) {
-                return decline(responder);
-            }
-            let answer =
-                directory.check_may_undo(&command).map(|()| directory.wait_for_freeing(&command));
-            if let Some(answer) = answer.transpose() {
-                return drop(responder.send(Reply::Applied(answer)));
-            }
         }
         self.pipeline.submit(submission, responder);
     }

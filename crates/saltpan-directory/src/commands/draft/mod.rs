@@ -25,8 +25,6 @@ pub(crate) struct Plan {
     pub tree: Tree,
     created: BTreeMap<ArrayId, Array>,
     entries: BTreeMap<ArrayId, Entry>,
-    /// Deleted arrays, each with its new form.
-    successors: Vec<[ArrayId; 2]>,
     /// The tops of the subtrees that are deleted.
     pub deleted: Vec<ArrayId>,
     /// A batch that is sure to commit has yet to show its writes to an array that is deleted.
@@ -70,7 +68,6 @@ impl<'a> Draft<'a> {
             tree: directory.arrays.tree.clone(),
             created: BTreeMap::new(),
             entries: BTreeMap::new(),
-            successors: Vec::new(),
             deleted: Vec::new(),
             must_wait: false,
         };
@@ -131,7 +128,6 @@ impl<'a> Draft<'a> {
             &Edit::SetAccess { ref name, owner, group, mode } => {
                 self.set_access(name, owner, group, mode)
             }
-            Edit::Succeed { name, predecessor } => self.succeed(name, *predecessor),
             Edit::ExpectLocked { .. } => Ok(()), // It was checked with the conditions.
         }
     }
@@ -247,7 +243,7 @@ impl<'a> Draft<'a> {
 impl Directory {
     /// The tree must not have changed since the plan was made.
     pub(crate) fn apply_plan(&mut self, user: &User, plan: Plan) {
-        let Plan { tree, created, entries, successors, deleted, .. } = plan;
+        let Plan { tree, created, entries, deleted, .. } = plan;
         if user.operator && !created.is_empty() {
             self.catalog.operators.insert(user.uid);
         }
@@ -260,7 +256,6 @@ impl Directory {
                 record.last_catalog_change = version;
             });
         }
-        successors.into_iter().for_each(|ids| self.note_restored(ids));
         self.free_deleted(deleted);
     }
 }

@@ -1,29 +1,10 @@
-//! The edits by which a new array stands for an old one.
+//! A colleague's rewrite of an array, which leaves it its owner's.
 
 use saltpan_proto::{ArrayId, Result};
 
 use super::Draft;
-use crate::budget::LEVEL_STEPS;
-use crate::rules::names::{check_kind, not_owned};
 
 impl Draft<'_> {
-    /// See [`Edit::Succeed`](saltpan_proto::Edit::Succeed).
-    pub(super) fn succeed(&mut self, name: &str, predecessor: ArrayId) -> Result<()> {
-        let (record, arrays) = (self.find(name)?, &self.directory.arrays);
-        check_kind(name, record, false)?;
-        let (id, access) = (record.id, self.access(record.id));
-        if !access.may_manage(self.user) {
-            return Err(not_owned("array", name, access.owner));
-        }
-        let old = arrays.get(predecessor).filter(|it| !it.is_group && !it.snapshots.is_empty());
-        if id == predecessor || old.is_none_or(|it| arrays.access_now(it).owner != access.owner) {
-            return Ok(());
-        }
-        self.budget.spend(LEVEL_STEPS * arrays.successions.forms_with(predecessor).len() as u64)?;
-        self.plan.successors.push([predecessor, id]);
-        Ok(())
-    }
-
     /// A hidden array that replaces one which its maker could have overwritten is a rewrite of that.
     /// Like a write, it leaves the permissions as they are, and the owner pays for what it adds.
     /// Returns whether it is a rewrite of another user's array.
@@ -35,9 +16,7 @@ impl Draft<'_> {
         };
         let is_rewrite = (old.may_write(user) && old.access.owner != user.uid)
             && (!new.is_group && before.tree.is_hidden(id) && self.access(id).owner == user.uid);
-        // Through another form of it, its maker could go on to close or purge the owner's.
-        let has_forms = before.successions.key_of(id).is_some() || !self.plan.successors.is_empty();
-        if !is_rewrite || has_forms {
+        if !is_rewrite {
             return Ok(false);
         }
         let (was, is) = (old.owners_cost(), new.owners_cost());

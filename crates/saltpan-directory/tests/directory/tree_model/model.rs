@@ -1,6 +1,6 @@
 //! The rules of docs/security.md, over a flat map of whole names. It shares no code with the directory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use saltpan_proto::{Access, Edit, User};
 
@@ -21,8 +21,6 @@ pub struct Node {
 pub struct Model {
     pub nodes: BTreeMap<String, Node>,
     counter: u64,
-    /// The serials of the arrays that have replaced another of their owner's.
-    successors: BTreeSet<u64>,
     /// Whether the operator has ever made an array, a group or a snapshot.
     pub knows_operator: bool,
 }
@@ -55,13 +53,7 @@ impl Model {
         let (model, vacated) = (self.clone(), BTreeMap::new());
         let mut change = Change { before: self, model, user, umask, vacated };
         edits.iter().try_for_each(|edit| change.edit(edit))?;
-        let mut model = change.model;
-        for (name, old) in self.nodes.iter().filter(|it| !is_under(it.0, ".staging")) {
-            let new = model.nodes.get(name).filter(|it| it.access.owner == old.access.owner);
-            let new = new.filter(|it| !(it.is_group || old.is_group || model.has(old.serial)));
-            model.successors.extend(new.map(|it| it.serial));
-        }
-        Some(model)
+        Some(change.model)
     }
 
     fn has(&self, serial: u64) -> bool {
@@ -273,9 +265,7 @@ impl Change<'_> {
         require(!(old.is_group || new.is_group || self.model.has(old.serial)))?;
         require(self.may_write(old.access) && old.access.owner != self.user.uid)?;
         require(self.before.under(".staging").any(|(_, it)| it.serial == new.serial))?;
-        require(
-            new.access.owner == self.user.uid && !self.before.successors.contains(&new.serial),
-        )?;
+        require(new.access.owner == self.user.uid)?;
         Some(old.access)
     }
 

@@ -20,6 +20,7 @@ mod segment;
 mod successions;
 mod tiles;
 mod unjoined;
+mod unlinking;
 mod write_history;
 mod write_log;
 

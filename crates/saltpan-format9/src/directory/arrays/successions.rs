@@ -44,6 +44,11 @@ impl Successions {
         self.shared.get(self.keys.get(&id)?).map(|it| (it.newest, it.access))
     }
 
+    /// The name under which one of an array's forms was last deleted.
+    pub fn last_name(&self, id: ArrayId) -> Option<&str> {
+        Some(&*self.shared.get(self.keys.get(&id)?)?.last_name).filter(|it| !it.is_empty())
+    }
+
     /// The same for all forms of one array.
     pub fn key_of(&self, id: ArrayId) -> Option<Key> {
         self.keys.get(&id).copied()
