@@ -45,6 +45,9 @@ So a version that two owners have closed has no owner. A purged version needs a 
 - A deleted array's last mode may be stale, since its replacement may have been closed. So its copy is private. Over an array of the same owner it takes that mode, or every rollback would close a shared dataset.
 - `_has_other_history` tried to tell a pool from an older copy of it by reading the variable. A backup without checksums of its labels is now restored only outside its dataset.
 
+A backup had no records of jobs. So after its restore, `saltpan run --name` ran a job from its first step over its own results. A record names ids and versions of one pool, and cannot be carried over.
+A backup of the whole pool now has their names, and its restore leaves markers that refuse them. A backup of one dataset has none, since nothing says which jobs wrote it.
+
 ## Purge (USR3)
 
 By name alone, a purge of `moved/level` missed what was replaced as `gauges/level`. So a deleted array records the id of the group that its name was in, and a purge follows that group's moves.

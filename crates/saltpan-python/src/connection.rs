@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use pyo3::prelude::*;
 use saltpan_client::{BeginOptions, Pool, spill};
 use saltpan_proto::status::Counters;
-use saltpan_proto::{ArrayId, CatalogChange, NodeId, Outcome, Reach, Version};
+use saltpan_proto::{ArrayId, CatalogChange, Error, NodeId, Outcome, Reach, Version};
 
 use crate::call::{self, bad_value, waiting};
 use crate::catalog::{ArrayInfo, GroupInfo, Listing};
@@ -146,6 +146,12 @@ impl Connection {
         let found =
             waiting(py, || self.pool.accesses(&arrays, Version(version), is_kept))?.into_iter();
         Ok(found.map(|all| all.iter().map(|it| (it.owner, it.group, it.mode)).collect()).collect())
+    }
+
+    /// All who own anything in the pool.
+    fn users(&self, py: Python<'_>) -> PyResult<Vec<u32>> {
+        let status = waiting(py, || self.pool.status()?.directory.map_err(Error::unavailable))?;
+        Ok(status.users.into_keys().collect())
     }
 
     /// As JSON, with the transactions' ids as text.

@@ -22,6 +22,8 @@ use saltpan_client::{
 const KEPT_RECORDS: usize = 256;
 const STALE_S: u64 = 30 * 86_400;
 const KEPT_RESTARTS: usize = 32;
+/// The attributes of what a restore from a backup leaves in place of a record.
+const RESTORED: &str = r#"{"restored":true}"#;
 
 /// A job, and who runs it where. Every user can read this, so it quotes nothing of the program's.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,6 +160,13 @@ impl Record {
     fn parse(array: ArrayInfo, uid: u32) -> Result<Self> {
         let name = &array.spec.name;
         check_owner(name, array.access.owner, uid)?;
+        if array.spec.attrs == RESTORED {
+            return Err(Error::bad_value(format!(
+                "job {} ran before this pool was restored from a backup, which lacks its progress; \
+                 choose another --name, or `saltpan rm {name}` to run it from its start",
+                name_of(name)
+            )));
+        }
         let plan = serde_json::from_str(&array.spec.attrs)
             .map_err(|_| Error::bad_value(format!("{name:?} is no job's record; delete it")))?;
         Ok(Self { plan, array })

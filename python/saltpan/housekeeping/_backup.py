@@ -11,6 +11,7 @@ from saltpan.errors import InDoubt, NotFound, RangeLost, Unavailable
 from saltpan.housekeeping import (
     _copy_rights,
     _fair_backup,
+    _job_names,
     _label_digests,
     _labels,
     _manifest,
@@ -105,6 +106,7 @@ def back_up(
         lacking |= dict.fromkeys(fixed._purged_under(name), _PURGED)
         outside = _labels.outside({**saved, **groups}, live) if live else []
         labels = _label_digests.take(pool, outside, fixed.version)
+        job_names = [] if name else _job_names.take(pool)
         with _unfinished.folder_for(path) as hidden:
             with _crew.leading(hidden, command, jobs) as crew:
                 files, left_out, lost = _fair_backup.save_all(
@@ -118,6 +120,7 @@ def back_up(
                             *scratch,
                             *labels,
                             *changed_hands,
+                            *job_names,
                             *(
                                 it.name
                                 for it in arrays
@@ -141,6 +144,7 @@ def back_up(
                 [at for at in saved if _written.is_unwritten(fixed[at])],
                 labels,
                 changed_hands,
+                job_names,
             )
             _manifest.write(hidden, manifest)
             _crew.mark(hidden, command, fixed.version)

@@ -10,7 +10,7 @@ from typing import TypeVar
 from saltpan import _access
 from saltpan.array import Array
 from saltpan.errors import InDoubt, NotFound
-from saltpan.housekeeping import _manifest, _npy_files, _written
+from saltpan.housekeeping import _job_names, _manifest, _npy_files, _written
 from saltpan.housekeeping._group_records import Choice
 from saltpan.housekeeping._label_digests import Digest
 from saltpan.housekeeping._records import Access, Saved, SavedArray, accesses_to, is_under
@@ -59,7 +59,7 @@ def restore_backup(
         warnings.warn(f"an older release wrote this backup: {note}", stacklevel=2)
     author = User.listed(uid) if os.geteuid() in operators and uid not in operators else None
     source = _FromBackup(pool, folder, manifest, prefix, uid, jobs)
-    return Restore(
+    restore = Restore(
         pool,
         source,
         prefix,
@@ -69,7 +69,13 @@ def restore_backup(
         owner=owner,
         keep_modes=keep_modes,
         author=author,
-    ).run()
+    )
+    if to is None:
+        is_trusted = {os.geteuid(), uid} <= operators
+        _job_names.mark(
+            pool, manifest.jobs, None if is_trusted else author.uid if author else os.geteuid()
+        )
+    return restore.run()
 
 
 class _FromBackup:
