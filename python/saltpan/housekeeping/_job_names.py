@@ -30,7 +30,7 @@ _BATCH_MARKERS = 256
 
 def take(pool: Pool) -> list[str]:
     """The names of the caller's records, or for an operator of everyone's."""
-    names = []
+    names: list[str] = []
     for uid in pool._connection().users() if _access.is_operator(pool) else [os.geteuid()]:
         with contextlib.suppress(InDoubt):  # A doubt about other names must not stop the backup.
             names += Live(pool, f".jobs-{uid}").arrays
