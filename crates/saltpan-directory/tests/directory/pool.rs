@@ -529,8 +529,9 @@ impl Pool {
     /// Carries on from a snapshot. Its indexes are built from nothing, so they check the others.
     pub fn restore(&mut self) {
         let snapshot = schema::encode(&self.directory);
-        // A node sets flash aside by this bound. Locks have a limit of their own.
-        let most_bytes = self.directory.footprint_bytes() / 3 + (16 << 10);
+        // The footprint includes a snapshot, which is at most half of a mosaic's weight and a third of
+        // any other. Locks have a limit of their own.
+        let most_bytes = self.directory.footprint_bytes() / 2 + (16 << 10);
         let locks = self.directory.query(&Query::Locks { from: Default::default() });
         let has_locks = matches!(locks, Ok(Answer::Locks(page)) if !page.locks.is_empty());
         assert!(
