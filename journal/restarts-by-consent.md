@@ -57,4 +57,4 @@ In each, a right and a wrong program make the same calls. `--restart-every` with
 | Something outside the job has replaced an output by one at least as long | Put back a copy | Made it anew |
 | A process sheds the environment, or is linked statically | Is no part of the job | Is |
 
-Two are bounds, and no such argument: a rank tracks its latest 128 outputs, and files in hidden and system folders are taken for libraries' caches.
+Two are bounds, and no such argument: a rank tracks its latest 128 outputs, and files in system folders, `.git`, `.cache`, `.config` and the home folder's hidden ones are taken for libraries' caches.

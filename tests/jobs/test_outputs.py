@@ -1,5 +1,9 @@
 """A restartable job's files follow the rules for steps (LNC2, PRG4-8, RST4-6)."""
 
+import secrets
+import subprocess
+import sys
+
 import pytest
 
 from jobs.launching import failure, python, restartable
@@ -17,6 +21,7 @@ UNCUT = OPEN.format("os.O_CREAT")
 LINKED = """os.system(f'mkdir -p {home}-real; ln -sfn {home}-real {home}-link')
 home += '-link/rows'
 """
+HIDDEN = "os.makedirs('.results', exist_ok=True); home = '.results/' + home\n"
 REWIND = "os.lseek(f, 0, 0); os.write(f, b'%d' % step.number)"
 APPEND = "with open(home, 'a') as f: f.write('row')"
 THERE = f"open(home, 'a').close()\n{JOB_STARTS}"
@@ -36,6 +41,7 @@ CHANGED_OUTSIDE = {
     "work file": loop(OPEN.format("os.O_CREAT | os.O_TRUNC"), "os.pwrite(f, b'r', 0)", "1"),
     "written between two loops": loop(f"for step in team.steps(2): {ECHO}\n{APPEND}", "", CAT),
     "removed between two loops": loop(f"for step in team.once(): {ECHO}\nos.remove(home)", "", "1"),
+    "in a hidden folder": loop(HIDDEN + "open(home, 'w').close()", APPEND, CAT),
     "cut under a link": loop(LINKED + "open(home, 'a').truncate(0)", APPEND, CAT),
     "mapped": loop("m = np.memmap(home, 'u1', 'w+', shape=3)", "m[step.number] = 1", "m"),
     "database removed": loop("os.system(f'rm -f {home}')\n" + WAL, INSERT, SELECT),
@@ -64,6 +70,7 @@ LEFT_OPEN = {
     "buffered by C": loop(THERE + C.format("a"), PUT, READ),
     "buffered by Python": loop(THERE + "f = open(home, 'a')", "f.write('row')", "1"),
     "compressed": loop(DECLARED + "import bz2", FIRST + "f = bz2.open(home, 'at')", "1"),
+    "in a hidden folder": loop(DECLARED + HIDDEN, FIRST + "f = open(home, 'a')", "1"),
     "opened by a later step": loop(DECLARED, "if step.number == 1: f = open(home, 'a')", "1"),
     "netCDF": loop(NETCDF, "nc['v'][step.number] = step.number; nc.sync()", "1"),
     "mapped, with no descriptor": loop(
@@ -206,3 +213,11 @@ def test_a_file_from_before_the_import_does_not_stay_open(stand_ins, tmp_path):
     *command, code = python("team.declare_restartable()\nfor step in team.once(): f.write('row')")
     with restartable(stand_ins, 1, [*command, f"f = open('{tmp_path}/out', 'a')\n{code}"]) as job:
         assert "open for writing" in failure(job)[1]
+
+
+def test_a_job_without_saltpan_exec_is_followed_from_its_import(stand_ins, tmp_path):
+    code = "import saltpan; open('out', 'w').close(); saltpan.connect(); [*saltpan.team().once()]"
+    job = {"SLURM_JOB_ID": str(secrets.randbits(31)), "SALTPAN_RESTARTABLE": "1"}
+    command, env = [sys.executable, "-c", code], stand_ins.env | job
+    done = subprocess.run(command, env=env, cwd=tmp_path, capture_output=True, text=True)
+    assert "outside its steps" in done.stderr

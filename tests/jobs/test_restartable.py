@@ -210,3 +210,20 @@ def test_an_mpi_program_is_not_given_worlds_of_one(stand_ins, monkeypatch, ranks
         printed, errors = job.communicate(timeout=120)
     assert (job.returncode, printed.split()) == ((0, ["1"] * ranks) if runs else (1, [])), errors
     assert ("cannot start an MPI program" in errors) != runs
+
+
+def test_an_mpi_program_under_slurm_may_be_restartable(stand_ins, pool):
+    pytest.importorskip("mpi4py")
+    code = "from mpi4py import MPI\n"
+    code += "for step in team.steps(2): step.log(str(MPI.COMM_WORLD.allreduce(1)))"
+    job = {"SLURM_JOB_ID": str(secrets.randbits(31)), "SALTPAN_RESTARTABLE": "1"}
+    command = [
+        Path(sys.executable).with_name("mpiexec"),
+        "-launcher",
+        "fork",
+        "-hosts",
+        "localhost",
+    ]
+    command += ["-n", "2", COMMAND, "exec", "--node", "0", "--", *python(code)]
+    subprocess.run(command, env=stand_ins.env | job | {"SALTPAN_JOIN_WAIT": "100"}, check=True)
+    assert stand_ins.command("job", job["SLURM_JOB_ID"], "--log").stdout == "2\n" * 4

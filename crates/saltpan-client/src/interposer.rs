@@ -48,19 +48,26 @@ pub(crate) fn interface() -> Option<&'static Interface> {
     preloaded().or_else(|| *LOADED_LATE.get()?)
 }
 
+fn is_off() -> bool {
+    trust::variable(PATH_VARIABLE).is_some_and(|path| path == "none")
+}
+
+/// The library, which is loaded now if the process did not start with it.
+fn load_once() -> Result<Option<&'static Interface>> {
+    if preloaded().is_none() && LOADED_LATE.get().is_none() {
+        let loaded = if is_off() { None } else { load(trust::variable(PATH_VARIABLE))? };
+        LOADED_LATE.get_or_init(|| loaded);
+    }
+    Ok(interface())
+}
+
 /// Fails if the library is there and cannot be loaded, or if the program has MPI and the library is
 /// neither to be found nor turned off.
 pub(crate) fn connect(client: Client) -> Result<()> {
-    let chosen = trust::variable(PATH_VARIABLE);
-    let is_off = chosen.as_ref().is_some_and(|path| path == "none");
-    if preloaded().is_none() && LOADED_LATE.get().is_none() {
-        let loaded = if is_off { None } else { load(chosen)? };
-        LOADED_LATE.get_or_init(|| loaded);
-    }
-    if let Some(interface) = interface() {
+    if let Some(interface) = load_once()? {
         (interface.connect)(client);
         guard().handle_preload();
-    } else if !is_off && !symbol(c"PMPI_Comm_rank").is_null() {
+    } else if !is_off() && !symbol(c"PMPI_Comm_rank").is_null() {
         let remedy = "this program has MPI, which needs libsaltpan_preload.so to use views; start \
             it with `saltpan exec -- PROGRAM`";
         return Err(Error::bad_value(remedy));
@@ -116,7 +123,10 @@ fn own_path() -> Option<PathBuf> {
 
 /// Has the library note this process's uses of files, in the log that the environment names.
 pub fn start_file_log() {
-    interface().inspect(|it| (it.start_file_log)());
+    // If it cannot be loaded, the program's first connection says so.
+    if let Ok(Some(interface)) = load_once() {
+        (interface.start_file_log)(!is_preloaded());
+    }
 }
 
 pub(crate) fn add_span(addresses: Range<usize>, keeps_rights: bool) {

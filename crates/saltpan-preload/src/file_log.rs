@@ -13,11 +13,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use libc::{AT_FDCWD, syscall};
 use saltpan_proto::preload::{
-    FileUse, REPEATABLE_VARIABLE, Shown, inherited_file_log, is_of_the_system,
+    FileUse, HIDDEN_IN_HOME, REPEATABLE_VARIABLE, Shown, inherited_file_log, is_in_hidden_folder,
+    is_of_the_system,
 };
 
+use crate::next;
 use crate::support::{keeping_errno, warn};
-use crate::{client, next};
 
 /// Records are dropped while so much is unread, as all is after a job's last loop. Reads go first.
 const MAX_UNREAD_BYTES: i64 = 32 << 20;
@@ -47,14 +48,15 @@ extern "C" fn inherit() {
     {
         IS_REPEATABLE
             .store(std::env::var_os(REPEATABLE_VARIABLE).is_some_and(|it| it == "1"), SeqCst);
+        std::sync::LazyLock::force(&HIDDEN_IN_HOME);
         LOG.iter().zip(log).for_each(|(to, it)| to.store(it, SeqCst));
     }
 }
 
-pub extern "C" fn start() {
+pub extern "C" fn start(is_late: bool) {
     static WRAP: std::sync::Once = std::sync::Once::new();
     inherit();
-    if client::is_connected() && !client::is_preloaded() {
+    if is_late {
         WRAP.call_once(|| next::wrap_direct_calls(&CALLS));
     }
 }
@@ -199,7 +201,8 @@ fn note(kind: FileUse, dir: c_int, path: &CStr, before: Option<libc::stat>) -> O
     }
     record.write_all(path.to_bytes_with_nul()).ok()?;
     let len = record.position() as usize;
-    if is_of_the_system(&room[at..len - 1]) {
+    let whole = &room[at..len - 1];
+    if is_of_the_system(whole) || kind == FileUse::Read && is_in_hidden_folder(whole) {
         return None;
     }
     let most_bytes =

@@ -3,6 +3,7 @@
 //! They are built apart, and meet in a process when the client looks up [`SYMBOL`].
 
 use std::ffi::{CStr, c_void};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
@@ -69,7 +70,8 @@ pub struct Interface {
     /// Says that the kernel will not report pages that the program drops.
     pub wrap_advice: extern "C" fn(),
     /// Logs this process's [`FileUse`]s from now on, to the log that [`FILE_LOG_VARIABLE`] names.
-    pub start_file_log: extern "C" fn(),
+    /// The library `is_late` if the process did not start with it.
+    pub start_file_log: extern "C" fn(is_late: bool),
 }
 
 /// Tells a rank's processes where its log is: `PID:DESCRIPTOR:INODE:ALLOCATION`.
@@ -137,7 +139,17 @@ impl FileUse {
     pub const ALL: [Self; 5] = [Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Move];
 }
 
-/// Whether a path is where the system, Python or MPI keep their own files, and no job its data.
+/// How the paths in the home folder's hidden folders begin. Force it before a signal handler may use it.
+pub static HIDDEN_IN_HOME: LazyLock<Option<String>> =
+    LazyLock::new(|| Some(format!("{}/.", std::env::var("HOME").ok()?.trim_end_matches('/'))));
+
+/// Whether a file lies in a hidden folder, as libraries' settings and caches do.
+pub fn is_in_hidden_folder(path: &[u8]) -> bool {
+    let is_hidden = |name: &[u8]| name.starts_with(b".") && name != b"." && name != b"..";
+    path.rsplit(|&byte| byte == b'/').skip(1).any(is_hidden)
+}
+
+/// Whether a path is where the system, Python, MPI or git keep their own files, and no job its data.
 pub fn is_of_the_system(path: &[u8]) -> bool {
     #[rustfmt::skip]
     const FOLDERS: [&str; 11] = [
@@ -149,15 +161,16 @@ pub fn is_of_the_system(path: &[u8]) -> bool {
         "__pycache__", "site-packages", "dist-packages", "ompi.", "openmpi-sessions", "prte.", "pmix",
         "vader_segment", "sm_segment", "mpich_shar", "ucx_shm", "psm2_shm", "krb5cc",
     ];
-    let is_hidden = |name: &[u8]| name.starts_with(b".") && name != b"." && name != b"..";
+    let is_of_tools = |name: &[u8]| matches!(name, b".git" | b".cache" | b".config");
     let is_named = |name: &[u8]| NAMES.iter().any(|it| name.starts_with(it.as_bytes()));
     let mut names = path.rsplit(|&byte| byte == b'/');
     FOLDERS.iter().any(|it| path.starts_with(it.as_bytes()))
+        || HIDDEN_IN_HOME.as_ref().is_some_and(|it| path.starts_with(it.as_bytes()))
         || path.ends_with(b".py")
         || path.starts_with(b"/memfd:")
         || path.strip_prefix(b"/dev/shm/").is_some_and(|name| !name.contains(&b'/'))
         || names.next().is_some_and(is_named)
-        || names.any(|folder| is_named(folder) || is_hidden(folder))
+        || names.any(|folder| is_named(folder) || is_of_tools(folder))
 }
 
 /// As `pthread_atfork` takes.

@@ -130,8 +130,8 @@ impl Log {
     }
 }
 
-/// In a restartable job: finds or makes the log, and has the preloaded library write to it once that is
-/// loaded. Call it before the program has threads or children.
+/// In a restartable job: finds or makes the log, and has the preloaded library write to it.
+/// Call it before the program has threads or children.
 pub fn follow_files() {
     if log().is_some() {
         start_file_log();

@@ -13,7 +13,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
-use saltpan_proto::preload::{FileUse, is_of_the_system};
+use saltpan_proto::preload::{FileUse, is_in_hidden_folder, is_of_the_system};
 use serde::{Deserialize, Serialize};
 
 use crate::file_log::{self, FileEvent, MISSING, Signature, signature};
@@ -147,14 +147,14 @@ pub(crate) fn note(event: &FileEvent) {
 /// The code outside the steps has reached a loop, or its first step. Fails with why it may not go on.
 pub(crate) fn check_outside() -> Result<(), String> {
     let local = &mut *caught_up();
-    for (path, (before, clears)) in std::mem::take(&mut local.outside) {
-        if signature(&path) != before || clears && before != MISSING {
-            return Err(changed_outside(&path));
+    for (path, &(before, clears)) in &local.outside {
+        if signature(path) != before || clears && before != MISSING {
+            return Err(changed_outside(path));
         }
         // It was a temporary file, or a first run has found nothing to remove.
-        local.cleared.extend(clears.then_some(path));
+        local.cleared.extend(clears.then(|| path.clone()));
     }
-    local.check_closed(true)
+    local.check_closed(true).inspect(|()| local.outside.clear())
 }
 
 /// A restart has skipped all that is committed. Fails if a file lacks that, and otherwise gives a warning
@@ -235,9 +235,12 @@ impl Local {
         let open = pids.iter().flat_map(|&pid| descriptors(pid)).map(|it| it.path);
         let mapped = pids.iter().filter(|_| may_be_opened).flat_map(|&pid| mappings(pid));
         let is_exempt = |path: &PathBuf| {
+            let name = path.as_os_str().as_bytes();
+            // A link may have led there from a folder that is not logged.
+            let is_logged = self.written.contains_key(path) || self.outside.contains_key(path);
             self.inherited.contains_key(path)
                 || covers(&self.excused, path)
-                || is_of_the_system(path.as_os_str().as_bytes())
+                || !is_logged && (is_of_the_system(name) || is_in_hidden_folder(name))
         };
         open.chain(mapped).find(|it| !is_exempt(it)).map_or(Ok(()), |it| Err(left_open(&it)))
     }
