@@ -43,6 +43,9 @@ Choices within that:
 - **MPI is refused at `MPI_Init`**, in the preloaded library, so also for programs that never join a team. The launcher unsets the variables by which a rank's own `mpiexec` is then known.
 - **`git describe --dirty` still makes the work tree an input.** Its answer does depend on those files. Inside `repeatable()` it is carried on, and a test shows both.
 
+A fault test failed on the way, on a loaded machine: a job did not leave a node whose reads failed. That node's rank had broken the team but not yet exited, so
+another rank's exit was taken for the cause, and the ranks restarted on the same nodes. A rank that has broken the team now counts as failed. A case with a slow exit forces that order.
+
 Against it: 11 of the 19 correct programs that 0.3's tests carried on keep a file open, and are now refused until one line is changed.
 
 ## What remains, with the flag

@@ -150,7 +150,7 @@ def test_a_job_is_restarted_if_its_ranks_gave_up_on_a_frozen_pool(start_pool, tm
 
 
 @pytest.mark.waits
-@pytest.mark.parametrize("fault", ["links", "disk"])
+@pytest.mark.parametrize("fault", ["links", "slow exit", "disk"])
 def test_a_job_leaves_a_node_whose_reads_fail(public_dir, fault):
     if not (isolating := isolating_command()):
         pytest.skip("needs network namespaces and nftables")
@@ -158,15 +158,26 @@ def test_a_job_leaves_a_node_whose_reads_fail(public_dir, fault):
     assert subprocess.run(command, cwd=Path(__file__).parents[1]).returncode == 0
 
 
-def _cut_off_from_holders(dir: Path) -> None:
+def _cut_off_from_holders(dir: Path, code: str = READING) -> None:
     with cut_links.running(dir, 10) as cluster:
         nodes = sorted(cluster.status(0)["nodes"], key=lambda it: (it["leader"], it["voter"]))
         ids = [it["id"] for it in nodes]
-        with cut_links.launched(cluster, 7, ids[:3], READING) as launchers:
+        with cut_links.launched(cluster, 7, ids[:3], code) as launchers:
             wait_until((dir / "reached2").exists, "the step", 120)
             cut_links.cut(cluster, ids[2], ids[3:7])
             (dir / "go").touch()
             assert all(launcher.wait(120) == 0 for launcher in launchers)
+
+
+def _cut_off_and_slow_to_exit(dir: Path) -> None:
+    """The other ranks exit first, and the job must still leave the node at once."""
+    slow = """
+    import atexit
+    with team.repeatable():
+        Path(f"start-{team.rank}-{os.getpid()}").touch()
+    team.rank == 2 and atexit.register(time.sleep, 5)"""
+    _cut_off_from_holders(dir, slow + READING)
+    assert len([*dir.glob("start-2-*")]) == 2
 
 
 def _garble_spilled_memory(dir: Path) -> None:
@@ -184,4 +195,5 @@ def _garble_spilled_memory(dir: Path) -> None:
 
 if __name__ == "__main__":
     os.chdir(sys.argv[2])
-    {"links": _cut_off_from_holders, "disk": _garble_spilled_memory}[sys.argv[1]](Path.cwd())
+    scenarios = {"links": _cut_off_from_holders, "slow exit": _cut_off_and_slow_to_exit}
+    (scenarios | {"disk": _garble_spilled_memory})[sys.argv[1]](Path.cwd())

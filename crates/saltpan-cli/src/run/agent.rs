@@ -285,7 +285,7 @@ impl Agent {
                 Disruption::Restart
             }
             Some(_) if report.is_interrupted => Disruption::Restart,
-            Some(_) if complaint == Some(Complaint::Read) => Disruption::FailedRead,
+            _ if complaint == Some(Complaint::Read) && ranks.has_failed() => Disruption::FailedRead,
             _ => Disruption::None,
         };
         Ok(Status { attempt, disruption, is_back, total_steps: memory.total_steps, ranks, report })

@@ -46,6 +46,11 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// A rank that has broken the team may be slower to exit than those which fail because of it.
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some() || self.is_culprit_running
+    }
+
     /// That of ranks which died with their launcher.
     pub fn orphaned() -> Self {
         let (words, quote) = ("a launcher died, and its ranks with it".into(), String::new());
