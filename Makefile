@@ -17,7 +17,7 @@ DEBIAN_PACKAGES := cdo fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-
 SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/run-rust-test .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
-QUICK_RUST_TESTS := array budget cache directory eviction fake frames selection series store tile
+QUICK_RUST_TESTS := array budget cache directory eviction fake frames schema selection series store tile
 TIMED_TESTS := tests/limits/test_costs.py tests/security/test_hostile.py
 # Only root can act as a second user. For anyone else those tests are counted as left out.
 NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)

@@ -2,7 +2,10 @@
 
 import contextlib
 import ctypes
+import functools
 import importlib._bootstrap
+import importlib.metadata
+import importlib.util
 import os
 import shutil
 import signal
@@ -11,7 +14,7 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
-from types import ModuleType
+from typing import Any
 
 import pytest
 
@@ -23,23 +26,36 @@ from standins import NOBODY, StandIns, running
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
-def _import_as_root(name: str, import_: Callable[..., ModuleType]) -> ModuleType:
-    """Lets a test that has taken another user's id import from where only root can look.
+_setfsuid = ctypes.CDLL(None).setfsuid
+
+
+def _with_roots_files(function: Callable[..., Any]) -> Callable[..., Any]:
+    """Lets a test that has taken another user's id find packages where only root can look.
 
     Otherwise it would pass or fail by what earlier tests of its worker had imported. Only this
     thread's access to files changes: a node still sees the other user.
     """
-    if os.getuid() != 0 or os.geteuid() == 0:
-        return _find_and_load(name, import_)
-    before = _setfsuid(0)
-    try:
-        return _find_and_load(name, import_)
-    finally:
-        _setfsuid(before and os.geteuid())  # Still root within an outer import.
+
+    @functools.wraps(function)
+    def call(*args: Any, **options: Any) -> Any:
+        if os.getuid() != 0 or os.geteuid() == 0:
+            return function(*args, **options)
+        before = _setfsuid(0)
+        try:
+            return function(*args, **options)
+        finally:
+            _setfsuid(before and os.geteuid())  # Still root within an outer import.
+
+    return call
 
 
-_setfsuid, _find_and_load = ctypes.CDLL(None).setfsuid, importlib._bootstrap._find_and_load
-importlib._bootstrap._find_and_load = _import_as_root
+for _module, _name in [
+    (importlib._bootstrap, "_find_and_load"),
+    (importlib.util, "find_spec"),
+    (importlib.metadata, "entry_points"),
+    (importlib.metadata, "version"),
+]:
+    setattr(_module, _name, _with_roots_files(getattr(_module, _name)))
 
 _STARTED = time.time()
 _PROGRAMS_USERS = {os.geteuid(), NOBODY, 60001, 60002}
