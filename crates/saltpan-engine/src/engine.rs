@@ -29,7 +29,7 @@ use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, Sources, peer, rereads};
 use crate::slowness::watch::watch;
-use crate::transaction::returning;
+use crate::transaction::returning::{self, ReturnedReaders};
 use crate::{
     BeginRequest, Config, Handover, Transaction, Unclaimed, maintenance, status, transaction,
 };
@@ -43,7 +43,7 @@ const LAST_WORD: Duration = Duration::from_millis(1500);
 
 /// One node's part in the pool. Clones share it.
 #[derive(Clone)]
-pub struct Engine(Arc<Node>);
+pub struct Engine(Arc<Node>, Arc<ReturnedReaders>);
 
 /// The right to make one catalog change, under an id that is known beforehand.
 pub struct Ticket {
@@ -86,14 +86,15 @@ impl Engine {
             returning::await_programs(&node);
         }
         let spilled = handover.spilled_shards();
-        let unclaimed = handover.restore(&node);
+        let readers = Arc::<ReturnedReaders>::default();
+        let unclaimed = handover.restore(&node, &readers);
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
         if node.config.avoids_slow_nodes {
             node.host.spawn(watch(node.clone()));
         }
         maintenance::start(&node, &spilled);
-        (Self(node), unclaimed)
+        (Self(node, readers), unclaimed)
     }
 
     /// Describes some transactions for the next process, each with the name of its first range and its
@@ -109,7 +110,7 @@ impl Engine {
 
     /// Begins again what the transaction `from` of an earlier process read, once the node is in service.
     pub async fn read_again(&self, from: TxnId, request: BeginRequest) -> Result<Transaction> {
-        returning::read_again(&self.0, from, request).await
+        returning::read_again(&self.0, &self.1, from, request).await
     }
 
     /// Takes over a batch that `user` opened at an earlier process, once the node is in service.

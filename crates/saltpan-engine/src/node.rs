@@ -45,7 +45,6 @@ use crate::throughput::Throughput;
 use crate::transaction::begin_queue::BeginQueue;
 use crate::transaction::map::MapCache;
 use crate::transaction::recent_arrays::RecentArrays;
-use crate::transaction::returning::ReturnedReaders;
 use crate::waiting::Waiting;
 
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
@@ -80,7 +79,6 @@ pub(crate) struct Node {
     pub cohorts: Registry<CohortKey>,
     pub waiting: Waiting,
     pub recent_arrays: RecentArrays,
-    pub returned_readers: ReturnedReaders,
     pub maps: Mutex<MapCache>,
     pub series: Arc<SeriesCache>,
     pub referrals: Mutex<Referrals>,
@@ -155,7 +153,6 @@ impl Node {
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
             recent_arrays: RecentArrays::default(),
-            returned_readers: ReturnedReaders::default(),
             maps: Mutex::new(MapCache::new(config.memory_bytes, &control, &host, &series)),
             series,
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),

@@ -9,13 +9,12 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, ExtentId, Result};
 use saltpan_runtime::Buffer;
 
-use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::write_set::{WriteSet, Written};
-use super::write_state::WriteState;
+use super::write_state::{Heirs, WriteState};
 use super::{OpenRange, Plan, Transaction};
 use crate::shards::Urgency;
 
@@ -57,26 +56,28 @@ impl Forks {
     }
 }
 
-/// A range and its forks, as its extents know them.
-#[derive(Clone)]
+/// A range and its forks.
 pub(super) struct Family {
     writer: Weak<WriteSet>,
     forks: Weak<Forks>,
 }
 
 impl Family {
-    pub fn of(range: &OpenRange) -> Self {
-        Self { writer: Arc::downgrade(&range.write_set), forks: Arc::downgrade(&range.forks) }
+    pub fn of(range: &OpenRange) -> Arc<Self> {
+        Arc::new(Self {
+            writer: Arc::downgrade(&range.write_set),
+            forks: Arc::downgrade(&range.forks),
+        })
     }
 
     /// The forks, unless the extent's writer still has it.
-    fn sole_holders(&self, extent: &OpenExtent) -> Option<Arc<Forks>> {
+    fn sole_holders(&self, extent: ExtentId) -> Option<Arc<Forks>> {
         self.forks.upgrade().filter(|_| !self.writer.upgrade().is_some_and(|it| it.names(extent)))
     }
+}
 
-    /// Fails the forks that alone have a stranded extent, so that their programs take its bytes back.
-    /// False if its writer still has it.
-    pub fn recall(&self, extent: &OpenExtent, error: &Error) -> bool {
+impl Heirs for Family {
+    fn recall(&self, extent: ExtentId, error: &Error) -> bool {
         let Some(forks) = self.sole_holders(extent) else { return false };
         let states = forks.states.lock().clone();
         for (write_set, state) in states {
@@ -89,8 +90,7 @@ impl Family {
         true
     }
 
-    /// Takes an extent from the forks, unless its writer still has it. Their reads of it then fail.
-    pub fn disinherit(&self, extent: &OpenExtent) {
+    fn disinherit(&self, extent: ExtentId) {
         let Some(forks) = self.sole_holders(extent) else { return };
         let write_sets = forks.write_sets.lock();
         let heirs = write_sets.iter().filter_map(Weak::upgrade);

@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::forks::Family;
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
+use super::returning::ReturnedReaders;
 use super::write_set::{WriteSet, Written};
 use super::write_state::WriteState;
 use super::{ArrayMap, OpenRange, Role, Transaction};
@@ -171,11 +172,11 @@ impl Handover {
     }
 
     /// Must come before the node's first heartbeat, which says what is still needed.
-    pub(crate) fn restore(self, node: &Arc<Node>) -> Vec<Unclaimed> {
+    pub(crate) fn restore(self, node: &Arc<Node>, readers: &ReturnedReaders) -> Vec<Unclaimed> {
         let mut extents =
             Extents { saved: self.extents, restored: BTreeMap::new(), writers: BTreeMap::new() };
         let mut maps = Maps::new();
-        let restore = |txn: SavedTxn| txn.restore(node, &mut extents, &mut maps);
+        let restore = |txn: SavedTxn| txn.restore(node, readers, &mut extents, &mut maps);
         let unclaimed = self.transactions.into_iter().flat_map(restore).collect();
         extents.writers.into_values().for_each(|writer| keep_shards(node, writer));
         unclaimed
@@ -249,7 +250,13 @@ struct Extents {
 type Maps = BTreeMap<(u32, ArrayId, Version), Arc<ArrayMap>>;
 
 impl SavedTxn {
-    fn restore(self, node: &Arc<Node>, extents: &mut Extents, maps: &mut Maps) -> Vec<Unclaimed> {
+    fn restore(
+        self,
+        node: &Arc<Node>,
+        readers: &ReturnedReaders,
+        extents: &mut Extents,
+        maps: &mut Maps,
+    ) -> Vec<Unclaimed> {
         let Self { name, pid, user, version, pins, writer, ranges } = self;
         let payer = Payer::of(&user);
         let [spills, sent] =
@@ -305,7 +312,7 @@ impl SavedTxn {
                     }
                     outgoing
                 }
-                None => node.returned_readers.outgoing(node, payer),
+                None => readers.outgoing(node, payer),
             };
             let txn = Transaction {
                 node: node.clone(),

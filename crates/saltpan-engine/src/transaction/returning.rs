@@ -70,13 +70,14 @@ pub(crate) fn announce_reader(node: &Node) -> Option<BoxFuture<'static, ()>> {
 /// permissions are checked like those of any begin at an old version.
 pub(crate) async fn read_again(
     node: &Arc<Node>,
+    readers: &ReturnedReaders,
     from: TxnId,
     request: BeginRequest,
 ) -> Result<Transaction> {
     check_same_history(node, from).await?;
     let mut txn = begin(node, request, None, true).await?;
     if txn.job.is_none() {
-        txn.outgoing = node.returned_readers.outgoing(node, txn.outgoing.payer);
+        txn.outgoing = readers.outgoing(node, txn.outgoing.payer);
     }
     Ok(txn)
 }

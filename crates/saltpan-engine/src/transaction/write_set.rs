@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_codec::Grain;
 use saltpan_proto::{
-    BLOCK_BYTES, Error, FRAME_BYTES, Grid, Opened, PAGE_BYTES, Piece, Result, SeriesId, Source,
-    TOO_MANY_PIECES, Tile,
+    BLOCK_BYTES, Error, ExtentId, FRAME_BYTES, Grid, Opened, PAGE_BYTES, Piece, Result, SeriesId,
+    Source, TOO_MANY_PIECES, Tile,
 };
 
 use super::compaction::Compaction;
@@ -41,8 +41,12 @@ pub(super) enum Written {
 }
 
 impl Written {
-    fn is_in(&self, other: &OpenExtent) -> bool {
-        matches!(self, Self::In { extent, .. } if **extent == *other)
+    fn within(&self, id: ExtentId) -> Option<&Arc<OpenExtent>> {
+        if let Self::In { extent, .. } = self {
+            Some(extent).filter(|it| it.id() == id)
+        } else {
+            None
+        }
     }
 }
 
@@ -357,16 +361,17 @@ impl WriteSet {
         }
     }
 
-    pub fn names(&self, extent: &OpenExtent) -> bool {
-        self.written.lock().iter().any(|(_, it)| it.is_in(extent))
+    pub fn names(&self, extent: ExtentId) -> bool {
+        self.written.lock().iter().any(|(_, it)| it.within(extent).is_some())
     }
 
     /// Lets go of an extent. The bytes that were in it can no longer be read.
-    pub fn lose(&self, extent: &OpenExtent) {
+    pub fn lose(&self, id: ExtentId) {
         let mut written = self.written.lock();
-        let runs = written.iter().filter(|(_, it)| it.is_in(extent));
+        let runs =
+            written.iter().filter_map(|(run, it)| Some((run.clone(), it.within(id)?.clone())));
         let mut lost = None;
-        for run in Vec::from_iter(runs.map(|(run, _)| run.clone())) {
+        for (run, extent) in Vec::from_iter(runs) {
             let extent = lost.get_or_insert_with(|| extent.as_lost()).clone();
             written.insert(run, Written::In { extent, shift: 0 });
         }

@@ -6,14 +6,23 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, Outcome, Result, TxnId, Version};
+use saltpan_proto::{Error, ExtentId, Outcome, Result, TxnId, Version};
 use tokio::sync::watch;
 
-use super::forks::Family;
 use crate::node::Node;
 
 /// An extent that waits for flash tries again within this long.
 const NO_ROOM_FOR: Duration = Duration::from_secs(1);
+
+/// The forks of a range, as a stranded extent that they have inherited knows them.
+pub(super) trait Heirs: Send + Sync {
+    /// Fails the forks that alone have the extent, so that their programs take its bytes back.
+    /// False if its writer still has it.
+    fn recall(&self, extent: ExtentId, error: &Error) -> bool;
+
+    /// Takes the extent from the forks, unless its writer still has it. Their reads of it then fail.
+    fn disinherit(&self, extent: ExtentId);
+}
 
 pub(super) struct WriteState {
     pub node: Arc<Node>,
@@ -42,9 +51,9 @@ struct State {
     /// No program would take its extents back.
     is_unattended: bool,
     /// Only a temporary or a fork has one.
-    family: Option<Family>,
+    family: Option<Arc<dyn Heirs>>,
     /// Those of its ranges that write and have been forked, by position.
-    forked: BTreeMap<usize, Family>,
+    forked: BTreeMap<usize, Arc<dyn Heirs>>,
     /// How many end calls are under way.
     committing: u32,
     /// For each placement under way, the version of the membership when it began.
@@ -199,19 +208,19 @@ impl WriteState {
         !self.state.lock().is_unattended
     }
 
-    pub fn note_family(&self, family: Family) {
+    pub fn note_family(&self, family: Arc<dyn Heirs>) {
         self.state.lock().family = Some(family);
     }
 
-    pub fn family(&self) -> Option<Family> {
+    pub fn family(&self) -> Option<Arc<dyn Heirs>> {
         self.state.lock().family.clone()
     }
 
-    pub fn note_forked(&self, position: usize, family: Family) {
+    pub fn note_forked(&self, position: usize, family: Arc<dyn Heirs>) {
         self.state.lock().forked.insert(position, family);
     }
 
-    pub fn forked(&self) -> Vec<Family> {
+    pub fn forked(&self) -> Vec<Arc<dyn Heirs>> {
         self.state.lock().forked.values().cloned().collect()
     }
 

@@ -61,10 +61,10 @@ impl OpenExtent {
         let excess_bytes = self.txn.node.stranded.excess_bytes(self.txn.payer);
         let families = if excess_bytes > 0 { self.txn.forked() } else { Vec::new() };
         let error = Error::no_space("this node's flash had no room for what a fork inherited");
-        let is_recalled = families.iter().filter(|it| it.recall(self, &error)).count() > 0;
+        let is_recalled = families.iter().filter(|it| it.recall(self.id, &error)).count() > 0;
         let is_stuck = last_excess_bytes.is_some_and(|last| excess_bytes >= last);
         if let Some(family) = self.txn.family().filter(|_| is_stuck) {
-            family.disinherit(self);
+            family.disinherit(self.id);
         }
         *last_excess_bytes = is_recalled.then_some(excess_bytes);
     }
