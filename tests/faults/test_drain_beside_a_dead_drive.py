@@ -42,6 +42,7 @@ def test_commits_go_on_after_a_drain_is_asked_for_beside_a_dead_drive(case):
             return nodes.total("flash_drives_failed")
 
         wait_until(is_noticed, "the drive to count as failed")
+        wait_until(lambda: not nodes.counters("flash_capacity_bytes")[5], "it to offer no flash")
         if case == "control":
             nodes.kill(5)
             wait_until(lambda: nodes.counters("state")[5] == "down", "its lease to end")

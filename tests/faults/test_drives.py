@@ -194,3 +194,45 @@ def test_shards_leave_the_directory_its_room_on_a_small_first_drive():
         assert np.array_equal(nodes.connect(1).open("data/0")[:], values)
         pool.delete("runs", recursive=True)
         nodes.wait_for_health()
+
+
+@contextlib.contextmanager
+def new_drive(folder: Path) -> Iterator[Path]:
+    """An ext4 that is mounted at `folder`, until the end or until the test unmounts it."""
+    image = folder.with_suffix(".image")
+    subprocess.run(["/sbin/mkfs.ext4", "-qF", "-b4096", image, "300M"], check=True)
+    if subprocess.run(["mount", "--mkdir", "-o", "loop", image, folder]).returncode:
+        pytest.skip("this user may not mount a file system here")
+    try:
+        yield folder
+    finally:
+        subprocess.run(["umount", "--lazy", "--quiet", folder])
+
+
+def test_a_drive_that_is_not_mounted_gets_no_folder_on_the_file_system_above():
+    with running(1) as nodes:
+        nodes.command("down")
+        with new_drive(nodes.dir / "drive") as drive:
+            set_dir(nodes, 0, [nodes.dir / "node-0", drive / "saltpan"])
+            nodes.up()
+            assert nodes.total("flash_drives_failed") == 0
+            nodes.command("down")
+        for _ in range(2):
+            nodes.up()
+            assert (nodes.total("flash_drives_failed"), list(drive.iterdir())) == (1, [])
+            nodes.command("down")
+        with new_drive(drive):
+            nodes.up()
+            assert nodes.total("flash_drives_failed") == 0
+            assert (drive / "saltpan/shards").is_dir()
+            nodes.command("down")
+
+
+def test_doctor_does_not_judge_a_drive_that_gives_errors_by_the_file_system_above():
+    """An XFS that has shut down fails every `stat`, as a loop of links does."""
+    with running(1) as nodes:
+        (drive := nodes.dir / "drive").symlink_to(drive)
+        set_dir(nodes, 0, [nodes.dir / "node-0", drive / "saltpan"])
+        done = nodes.command("doctor", check=False)
+        set_dir(nodes, 0, nodes.dir / "node-0")
+        assert re.search(rf"FAIL.*direct I/O.*{drive}", done.stdout), done.stdout + done.stderr

@@ -107,7 +107,8 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
     let role = node.control.role();
     let mut counters = node.host.metrics().read();
     counters.insert("flash_used_bytes".into(), node.store.used_bytes());
-    counters.insert("flash_capacity_bytes".into(), node.offered_flash_bytes());
+    let capacity_bytes = if node.store.has_no_drive() { 0 } else { node.offered_flash_bytes() };
+    counters.insert("flash_capacity_bytes".into(), capacity_bytes);
     counters.insert(NO_DRIVE.into(), node.store.has_no_drive().into());
     counters.insert("directory_only".into(), node.config.is_directory_only.into());
     let rivals = node.control.members_of_other_histories();

@@ -11,6 +11,7 @@ use saltpan_runtime::{Counter, Metrics};
 
 use crate::config::Config;
 use crate::flash_dir::{FlashDir, SHARDS};
+use crate::mount_points::MountPoints;
 
 /// The errors that a wrong path, missing rights or a limit cause. They are for the operator to fix, and
 /// may be on every node at once. Any other that a file system gives means that its drive has failed.
@@ -57,18 +58,36 @@ impl Drives {
         Ok(())
     }
 
-    /// Claims them all. A node cannot run without the first, but leaves out any other that has failed.
+    /// Claims them all. A node cannot run without the first, but leaves out any other that has failed
+    /// or is not mounted.
     pub(crate) fn claim(config: &Config, pool: PoolId) -> Result<Self> {
         let mut dirs = vec![FlashDir::claim(config.dir.first(), pool, config.id)?];
-        for path in &config.dir.all()[1..] {
+        let (others, mut in_use) = (&config.dir.all()[1..], Vec::new());
+        let mount_points = MountPoints::load(config.dir.first());
+        for path in others {
+            if let Some(expected) = mount_points.missing_for(path) {
+                tracing::error!(
+                    "the drive of {} is not mounted at {}; going on without it. Mount it and restart \
+                     the node, or give `dir` another path",
+                    path.display(),
+                    expected.display()
+                );
+                continue;
+            }
             match FlashDir::claim_with(path, pool, config.id, &[SHARDS]) {
                 Err(error) if is_drive_failure(&error) => {
                     tracing::error!(
                         "{error:#}; going on without it, and its shards will be replaced"
                     );
                 }
-                claimed => dirs.push(claimed?),
+                claimed => {
+                    dirs.push(claimed?);
+                    in_use.push(path);
+                }
             }
+        }
+        if let Err(error) = mount_points.update(config.dir.first(), others, &in_use) {
+            tracing::warn!(%error, "cannot record where the drives are mounted");
         }
         Ok(Self { failed: config.dir.all().len() - dirs.len(), dirs })
     }

@@ -16,7 +16,7 @@ use saltpan_proto::{NodeId, PAGE_BYTES, PoolId};
 use saltpan_runtime::{Disk, Metrics};
 use saltpan_upgrade::{Format, Stage};
 
-use crate::{mark, parting, replica_room, wear};
+use crate::{mark, mount_points, parting, replica_room, wear};
 
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
@@ -205,6 +205,7 @@ impl FlashDir {
                 wear::DRAFT,
                 parting::FILE,
                 replica_room::FILE,
+                mount_points::FILE,
             ];
             let [first_kept, second_kept] = [Format::V7, Format::V9].map(Format::kept_folder);
             let folders = [REPLICA, first_kept, second_kept, SHARDS, CACHE, "lost+found"];

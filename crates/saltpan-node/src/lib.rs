@@ -9,6 +9,7 @@ mod flash_dir;
 mod flash_share;
 mod key_file;
 mod mark;
+mod mount_points;
 mod offline;
 mod parting;
 mod process;

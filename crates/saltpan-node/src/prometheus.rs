@@ -106,8 +106,8 @@ impl Sources {
         metrics.insert("flash_used_bytes".into(), self.store.used_bytes());
         let state = self.control.last_membership().members.get(&self.node).map(|it| it.state);
         let is_leaving = matches!(state, Some(NodeState::Draining | NodeState::Drained));
-        let capacity_bytes =
-            if self.is_directory_only || is_leaving { 0 } else { self.store.capacity_bytes() };
+        let takes_no_shards = self.is_directory_only || is_leaving || self.store.has_no_drive();
+        let capacity_bytes = if takes_no_shards { 0 } else { self.store.capacity_bytes() };
         metrics.insert("flash_capacity_bytes".into(), capacity_bytes);
         // Prometheus sees no increase in a series that first appears with its first event.
         for name in ["damaged_shards", "flash_files_lost", "flash_read_errors"] {

@@ -25,9 +25,14 @@ const LEAST_FREE: Size = Size(1 << 30);
 #[repr(align(4096))]
 struct Page([u8; 4096]);
 
-/// A node's directory may not have been made yet.
+/// A node's directory may not have been made yet. One that gives errors, as on an XFS that has shut down,
+/// is not passed over for the file system above it.
 fn nearest(dir: &Path) -> &Path {
-    dir.ancestors().find(|dir| dir.is_dir()).unwrap_or(dir)
+    let is_out_of_sight = |dir: &Path| {
+        let kind = dir.metadata().err().map(|error| error.kind());
+        matches!(kind, Some(ErrorKind::NotFound | ErrorKind::PermissionDenied))
+    };
+    dir.ancestors().find(|dir| !is_out_of_sight(dir)).unwrap_or(dir)
 }
 
 pub fn direct_io(dir: &Path) -> Finding {
