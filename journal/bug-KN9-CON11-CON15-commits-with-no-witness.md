@@ -1,4 +1,6 @@
-# KN9, CON11 and CON15: commits of which no witness answers (open)
+# KN9, CON11 and CON15: commits of which no witness answers
+
+Ended since: see [forced-recovery.md](forced-recovery.md).
 
 **Found by** the developers and their testers, all models. The tests are in `faults/test_beyond_two_losses.py`, and stay marked.
 

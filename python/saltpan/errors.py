@@ -69,9 +69,11 @@ class OutcomeUnknown(Error):
 
 
 class InDoubt(Error):
-    """The directory was rebuilt, and the last change to `name` may have been refused.
+    """An operator has forced the pool to restart, and it may not be as you left it.
 
-    Nothing was changed. Trying again helps only after `Pool.keep` or `Pool.undo`.
+    Nothing was changed. Without a `name`, your last commits may be missing, and every call fails
+    until you run `saltpan doubts accept`. With one, the last change to it may have been refused,
+    and calls on it fail until `Pool.keep` or `Pool.undo`.
     """
 
 

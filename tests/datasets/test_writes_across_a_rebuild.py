@@ -34,6 +34,7 @@ def test_a_write_across_a_rebuild_is_whole_or_refused(start_pool, usual_restart_
                 shutil.rmtree(stand_ins.dir / f"node-{node}" / "directory")
             stand_ins.command("rebuild-directory", "--yes")
             stand_ins.up()
+            stand_ins.command("doubts", "accept")
             stand_ins.wait_for_health()
             for doubt in reversed(pool.doubts()):
                 pool.keep(doubt.id)

@@ -34,6 +34,7 @@ def test_nodes_that_leave_a_history_delete_its_shards(forks):
             shutil.rmtree(cluster.flash(1) / "directory")  # Its log might be the longer.
             cluster.start(0, 1, 5)
             succeeds("rebuild-directory", "--accept", 2, 3, 4, 6, 7)
+            cluster.accept(0)
         saltpan.connect(cluster.dir, node=0).create("b", 16 * MIB, "u1")[:] = noise(0, 16 * MIB)
         cluster.stop()
         cluster.start(2, 3, 4, 6, 7)

@@ -54,17 +54,20 @@ def commit_on_three_of_five(cluster: Cluster, until_saved: bool = False) -> None
     cluster.stop()
 
 
-@pytest.mark.open_bug("CON11", shows="often")
 @pytest.mark.parametrize("case", ["old disk", "control"])
 def test_an_old_disk_beside_two_lost_voters_brings_no_old_values_back(case: str) -> None:
+    """CON11. The two cases look the same to the pool, so it stops the user in both."""
     with machines(5) as cluster:
         commit_on_three_of_five(cluster)
         if case == "old disk":
             go_back(cluster)
         cluster.start(0, 3, 4)
         with contextlib.suppress(*[TroubleError] * (case == "old disk")):
-            cluster.resume(0, 1, 2)
+            cluster.resume(0, 1, 2, accepts=False)
         check_is_new_or_refused(cluster, 3)
+        if case == "control":
+            cluster.accept(3)
+            assert read_once_available(cluster.dir, 3, "a").tolist() == [7] * 10
 
 
 @pytest.mark.waits
@@ -82,19 +85,20 @@ def test_status_says_if_a_lost_voter_returns_with_commits_that_the_pool_lacks(ca
         assert ("commits that the pool went on without" in problems) == (case == "old disk")
 
 
-@pytest.mark.open_bug("KN9", shows="often")
 def test_a_rebuild_does_not_serve_what_the_destroyed_voters_had_overwritten() -> None:
+    """KN9."""
     with machines(5) as cluster:
         commit_on_three_of_five(cluster)
         for node in range(3):
             shutil.rmtree(cluster.flash(node))
         rebuild_as_the_runbook_says(cluster, [3, 4])
         cluster.start(*cluster.nodes)
-        check_is_new_or_refused(cluster, 3)
+        with pytest.raises(saltpan.InDoubt, match="saltpan doubts accept"):
+            read_once_available(cluster.dir, 3, "a", 60)
 
 
-@pytest.mark.open_bug("CON15")
 def test_a_founders_old_disk_that_is_resumed_alone_answers_nothing_old() -> None:
+    """CON15."""
     with machines(6) as cluster:
         cluster.reconfigure(0, seeds=[cluster.address(0)])
         cluster.start(0)
@@ -109,8 +113,9 @@ def test_a_founders_old_disk_that_is_resumed_alone_answers_nothing_old() -> None
         cluster.stop()
         go_back(cluster)
         cluster.start(0)
-        cluster.run(0, "resume")
-        check_is_new_or_refused(cluster, 0)
+        cluster.resume(0, accepts=False)
+        with pytest.raises(saltpan.InDoubt, match="saltpan doubts accept"):
+            read_once_available(cluster.dir, 0, "a")
 
 
 def test_a_healthy_pool_of_sixteen_survives_three_losses(start_pool) -> None:

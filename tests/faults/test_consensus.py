@@ -189,6 +189,7 @@ def test_a_rebuilt_directory_that_was_never_used_does_not_replace_a_later_one(
     others = [node for node in range(8) if node != first]
     _launch(stand_ins, *others)
     stand_ins.command("rebuild-directory", "--accept", first)
+    stand_ins.command("doubts", "accept")
     wait_until(lambda: sum(stand_ins.counters("voter")) == 5, "five voters")
     data = noise(3, 8 * MIB)
     stand_ins.connect(second).create("since", data.shape, "u1")[:] = data

@@ -115,6 +115,7 @@ def test_of_clones_that_start_at_one_instant_only_the_recorded_one_serves(
         list(threads.map(lambda other: stand_ins.up("--node", other), set(stopped) - {node}))
     if cold:
         stand_ins.command("resume", "--lost", node)
+        stand_ins.command("doubts", "accept")
     wait_until(
         lambda: f"`saltpan move-node {node} " in stand_ins.command("status").stdout, "advice"
     )

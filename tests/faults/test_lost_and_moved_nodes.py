@@ -52,6 +52,7 @@ def test_one_of_three_stopped_voters_is_not_enough_until_the_others_are_declared
         stand_ins.connect().open("a")
     assert command in refusal(stand_ins, "resume", "--lost", 3)
     assert "without 2 voters (3, 4)" in stand_ins.command("resume", "--lost", 3, 4).stdout
+    stand_ins.command("doubts", "accept")
     check_serves(stand_ins, 0)
     stand_ins.up()
     stand_ins.wait_for_health()

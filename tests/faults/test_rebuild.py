@@ -47,6 +47,7 @@ def test_a_rebuild_serves_nobody_until_the_silent_members_are_named(start_pool):
         assert too_few.returncode != 0
         assert command in too_few.stderr
         assert "has been rebuilt" in stand_ins.command(*command.split()).stdout
+    stand_ins.command("doubts", "accept")
     stand_ins.command("doubts", "keep", "--all")
     assert np.array_equal(stand_ins.connect(leader).open("a")[:], data)
     assert "nothing was changed" in stand_ins.command(*command.split()).stdout
@@ -72,6 +73,7 @@ def rebuild_with_empty_others(stand_ins: StandIns, node: int) -> None:
             shutil.rmtree(folder)
     order_rebuild(stand_ins, node)
     stand_ins.up()
+    stand_ins.command("doubts", "accept")
 
 
 def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_settled(start_pool):
@@ -105,6 +107,7 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     stand_ins.command("resume", "--lost", leader)
     for start in starts:
         start.wait()
+    stand_ins.command("doubts", "accept")
     assert {stand_ins.connect(others[0]).outcome(id) for id in ids} == {"refused"}
 
     rebuild_with_empty_others(stand_ins, leader)

@@ -28,6 +28,7 @@ def test_a_rebuild_from_an_old_log_can_be_taken_back(start_pool, tmp_path, was_r
     if was_rebuilt:
         rebuild_from(tmp_path / "old", stand_ins, "first")
     stand_ins.up()
+    stand_ins.command("doubts", "accept")
     stand_ins.connect().create("b", data.shape, "u1")[:] = data
     stand_ins.command("down")
     rebuild_from(tmp_path / "old", stand_ins, "left")
@@ -35,6 +36,7 @@ def test_a_rebuild_from_an_old_log_can_be_taken_back(start_pool, tmp_path, was_r
         stand_ins.command(command)
     with contextlib.suppress(AssertionError):  # Each node audits its flash within 20 s.
         wait_until(lambda: stand_ins.total("flash_used_bytes") < MIB, "a deletion", 25)
+    stand_ins.command("doubts", "accept")
     # Until their room is used again, a restart may find deleted shards.
     stand_ins.connect().create("c", 16 * MIB, "u1")[:] = noise(1, 16 * MIB)
     stand_ins.command("down")
@@ -53,6 +55,7 @@ def test_a_node_that_starts_before_it_hears_of_a_rebuild_keeps_its_shards(start_
     shutil.copytree(stand_ins.dir / "node-0/directory", tmp_path / "old")
     rebuild_from(tmp_path / "old", stand_ins, "first")
     stand_ins.up()
+    stand_ins.command("doubts", "accept")
     stand_ins.connect().create("b", 4 * MIB, "u1")[:] = noise(0, 4 * MIB)
     stand_ins.command("down")
     rebuild_from(tmp_path / "old", stand_ins, "left")

@@ -240,3 +240,25 @@ def test_an_append_is_turned_down_only_for_rows_that_a_part_missed(judge, missed
     second = call(3, "txn", 20, part_of=1, intents=[["shelf#1", "append"]]) | refused
     second |= {"result": "ValueError", "error": error}
     assert judge(batch, first, second) == ["24: raised ValueError"] * (not is_due)
+
+
+_STOP = {"stopped": "", "t0": 10, "t1": 13}, {"forced": 0, "t0": 5, "t1": 14}
+
+
+@pytest.mark.parametrize(
+    ("t0", "result", "found"),
+    [
+        (11, "ok", ["89: served before a forced recovery was accepted"]),
+        (11, "InDoubt", []),
+        (15, "ok", []),
+        (15, "InDoubt", ["89: InDoubt although nothing was in doubt"]),
+    ],
+)
+def test_users_are_stopped_from_a_forced_recovery_until_it_is_accepted(judge, t0, result, found):
+    assert judge(*_STOP, call(1, "txn", t0, result=result, version=0)) == found
+
+
+@pytest.mark.parametrize("stop", [_STOP, ()], ids=["control", "nobody"])
+def test_a_restart_without_proof_must_stop_the_users(judge, stop):
+    found = judge(*stop, {"unproved": [1, 2], "t0": 4, "t1": 15})
+    assert found == ["89: a forced recovery stopped nobody"] * (not stop)

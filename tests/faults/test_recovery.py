@@ -170,6 +170,7 @@ def test_nothing_from_before_a_rebuild_is_deleted_for_a_while():
         cluster.start(*cluster.nodes)
         wait_until(cluster.is_protected, "the rebuilt pool")
         assert list(cluster.flash(0).glob("directory/directory-replaced-*"))
+        cluster.accept(0)
         assert cluster.run(0, "doubts", "keep", "--all")[0] == 0
         saltpan.connect(cluster.dir, node=0).delete("a")
         time.sleep(3)

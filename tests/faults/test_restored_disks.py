@@ -77,6 +77,7 @@ def test_disks_restored_to_before_the_pool_grew_destroy_nothing(first_nodes, hea
             cluster.stop()
             rebuild_as_the_runbook_says(cluster, sound)
             cluster.start(*cluster.nodes)
+            cluster.accept(7)
             wait_until(lambda: cluster.run(7, "doubts", "keep", "--all")[0] == 0, "the rebuild", 15)
             read = read_once_available(cluster.dir, 7, "a", 15)
         assert np.array_equal(read, data)
@@ -158,6 +159,7 @@ def test_a_restored_founder_that_starts_alone_answers_nothing_and_shows_its_age(
         code, printed = cluster.run(0, "resume")
         assert code == 0, printed
         assert re.search(r"of \d{4}-\d\d-\d\d \d\d:\d\d, with 1 member \(0\)", printed)
+        cluster.accept(0)
         wait_until(cluster.is_protected, "the pool to grow")
         saltpan.connect(cluster.dir, node=0).open("a")[:] = 7
         cluster.stop()
@@ -184,6 +186,7 @@ def test_a_founder_that_had_yet_to_save_its_membership_is_not_called_new():
         cluster.start(0)
         code, printed = cluster.run(0, "resume")
         assert (code, "with 1 member (0)" in printed) == (0, True), printed
+        cluster.accept(0)
         assert (read_once_available(cluster.dir, 0, "a") == 1).all()
 
 
@@ -212,6 +215,7 @@ def test_a_pool_that_loses_two_nodes_at_a_power_cut_says_how_it_comes_back(size)
         code, printed = cluster.run(0, *command.split())
         assert code == 0, printed
         assert f"{size} members" in printed
+        cluster.accept(0)
         assert (read_once_available(cluster.dir, 0, "a", 20) == 7).all()
 
 
@@ -249,6 +253,7 @@ def test_a_commit_that_no_fourth_node_has_recorded_is_kept_or_not_acknowledged()
         time.sleep(5)
         cluster.start(leader)
         time.sleep(5)
+        cluster.run(leader, "doubts", "accept")  # Nothing may be missing all the same.
         with contextlib.suppress(saltpan.Unavailable, saltpan.RangeLost):
             assert (read_once_available(cluster.dir, leader, "a") == 2).all()
 

@@ -31,6 +31,7 @@ def leave_in_doubt(start_pool, prepare: Callable[..., Change]) -> tuple[StandIns
             shutil.rmtree(stand_ins.dir / f"node-{node}")
         stand_ins.command("rebuild-directory", "--yes")
         stand_ins.up()
+        stand_ins.command("doubts", "accept", "--everyone")
         if '"gauges/level"' in stand_ins.command("doubts").stdout:
             return stand_ins, change
         stand_ins.command("down")

@@ -43,6 +43,7 @@ def test_a_version_keeps_its_values_or_fails(start_pool, usual_restart_wait, cas
             shutil.rmtree(stand_ins.dir / f"node-{node}" / "directory")
         stand_ins.command("rebuild-directory", "--yes")
         stand_ins.up()
+        stand_ins.command("doubts", "accept")
         stand_ins.wait_for_health()
         for doubt in reversed(pool.doubts()):
             pool.keep(doubt.id)

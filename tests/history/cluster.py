@@ -211,8 +211,11 @@ class Cluster:
         with socket.socket(socket.AF_UNIX) as probe:
             return probe.connect_ex(str(self.socket(node))) == 0
 
-    def resume(self, via: int, *lost: int) -> None:
-        """Runs `saltpan resume`, again while the nodes that it needs may still be starting."""
+    def resume(self, via: int, *lost: int, accepts: bool = True) -> None:
+        """Runs `saltpan resume`, again while the nodes that it needs may still be starting.
+
+        If that stops the users, and this one `accepts`, it goes on to `saltpan doubts accept`.
+        """
         arguments, printed = ["--lost", *lost] if lost else [], [""]
 
         def has_resumed() -> bool:
@@ -221,6 +224,13 @@ class Cluster:
 
         if not wait_until(has_resumed, 30):
             raise TroubleError(f"the pool does not resume without {lost}: {printed[0]}")
+        if accepts and "`saltpan doubts accept`" in printed[0]:
+            self.accept(via)
+
+    def accept(self, via: int) -> None:
+        """Waits for the directory, and accepts that a forced recovery may have lost commits."""
+        if not wait_until(lambda: self.run(via, "doubts", "accept")[0] == 0, 60):
+            raise TroubleError("the pool does not take `saltpan doubts accept`")
 
     def status(self, via: int) -> dict | None:
         printed = self.launch(via, "status", "--json").communicate()[0]

@@ -43,6 +43,7 @@ def rebuilt_with_a_step_in_doubt(start_pool):
             shutil.rmtree(stand_ins.dir / f"node-{node}")
         stand_ins.command("rebuild-directory", "--yes")
         stand_ins.up()
+        stand_ins.command("doubts", "accept")
         if '"run/u"' in stand_ins.command("doubts").stdout:
             return stand_ins
         stand_ins.command("down")

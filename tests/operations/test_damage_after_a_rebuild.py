@@ -21,6 +21,7 @@ def test_a_rebuilt_pool_is_healthy_once_damage_is_repaired(start_pool, hold_s):
         shutil.rmtree(stand_ins.dir / f"node-{node}" / "directory")
     stand_ins.command("rebuild-directory", "--yes")
     stand_ins.up()
+    stand_ins.command("doubts", "accept")
     stand_ins.command("doubts", "keep", "--all")
     stand_ins.wait_for_health()
     stand_ins.connect().delete("dropped")

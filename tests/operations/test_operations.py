@@ -553,6 +553,7 @@ def test_hazard_2_three_wiped_voters_stop_the_pool_until_it_is_rebuilt(start_poo
     assert "nothing was changed" in stand_ins.command("rebuild-directory", check=False).stderr
     assert "missing" in stand_ins.command("rebuild-directory", "--yes").stdout
     stand_ins.up()
+    stand_ins.command("doubts", "accept")
     stand_ins.command("doubts", "keep", "--all")
     assert stand_ins.counters("flash_used_bytes")[voters[4]] >= held[voters[4]]
     array, lost = stand_ins.connect(voters[0]).open("a"), lost_mask(stand_ins, data)

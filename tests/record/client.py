@@ -114,7 +114,7 @@ class Client:
             if isinstance(error, self.sp.OutcomeUnknown):
                 note(doubt=error.id)
                 self.ask(op, error.id)
-            elif isinstance(error, self.sp.Unavailable):
+            elif isinstance(error, self.sp.Unavailable | self.sp.InDoubt):
                 time.sleep(0.2)
 
     def ask(self, op, id):
@@ -123,7 +123,7 @@ class Client:
             try:
                 op["outcome"] = self.pool(self.any_node()).outcome(id)
                 return self.log(asked=op["op"], answer=op["outcome"], t=now())
-            except (self.sp.Unavailable, self.sp.OutcomeUnknown) as error:  # Or it is in doubt.
+            except (self.sp.Unavailable, self.sp.OutcomeUnknown, self.sp.InDoubt) as error:
                 text = str(error)
                 time.sleep(0.3)
             except self.sp.Error as error:

@@ -30,6 +30,9 @@ def mib(text):
 
 class Cluster:
     def __init__(self, args, dir, log, drives=1, more_settings=()):
+        self.forced_at: float | None = (
+            None  # When an operator's word was given that may stop the users.
+        )
         self.drive_count = drives
         self.log, self.ending, self.hosts = log, {}, collections.defaultdict(lambda: 2)
         self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
@@ -239,10 +242,28 @@ class Cluster:
         said = status["problems"] if status else done and done.stderr[-300:]
         self.log(advice=said, via=via, t=now())
         if asked and {*map(int, asked[1].split()[2:])} <= {*away}:
-            done = self.run(via, *asked[1].split(), timeout=40)
+            start, done = now(), self.run(via, *asked[1].split(), timeout=40)
             self.log(resumed=done and (done.stdout + done.stderr)[-300:], via=via, t=now())
-            return bool(done) and done.returncode == 0
-        return bool(status) and status["under_protected_bytes"] is not None
+            self.forced_at = self.forced_at or start
+            return bool(done) and done.returncode == 0 and self.accept(via)
+        return bool(status) and status["under_protected_bytes"] is not None and self.accept(via)
+
+    def accept(self, via: int) -> bool:
+        """Lets the users in again, if the operator's last word has stopped them.
+
+        They first run into that for a moment, in which no transaction of theirs may succeed.
+        """
+        if self.forced_at is None:
+            return True
+        done, stopped = self.run(via, "doubts"), now()
+        if done and "doubts accept" in done.stdout:
+            time.sleep(1)
+            self.log(stopped=done.stdout[:200], t0=stopped, t1=now())
+            done = self.run(via, "doubts", "accept", "--everyone")
+        self.log(forced=via, t0=self.forced_at, t1=now())
+        if done and not done.returncode:
+            self.forced_at = None
+        return self.forced_at is None
 
     def await_resume(self, via, away=()):
         """For a pool that is new, and so has one voter, or that lacks those that are `away`."""

@@ -41,7 +41,9 @@ class Resumption(Mishaps):
         self.expect_to_wait(via, f"after a power cut, without voters {lost} or `resume`")
         if not os.environ.get("RECORD_CHECK_ONE_USER"):
             self.expect_refusal(via, lost, "for a user who is no operator", STRANGER)
+        start = now()
         has_resumed = self.within(60, lambda: cluster.resume(via, lost) and self.commits(via))
+        self.log(unproved=lost, t0=start, t1=now())
         self.expect(has_resumed, 86, f"no commit for a minute of `resume` without {lost}")
         time.sleep(self.draw.choice([1, 4, 8]))
         cluster.kill(*rest, late)
@@ -102,6 +104,9 @@ class Resumption(Mishaps):
         start = now()
         self.insist(88, chosen, "rebuild-directory", "--accept", *lost)
         cluster.start(*lost)
+        cluster.forced_at = start
+        self.within(60, lambda: cluster.accept(chosen))
+        self.log(unproved=lost, t0=start, t1=now())
         time.sleep(8)
         doubts = self.insist(89, chosen, "doubts")
         for name in re.findall(r'changed "([^"]+)"', doubts):

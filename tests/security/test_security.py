@@ -570,6 +570,7 @@ def running_node(stand_ins, *wrapper):
     def answers():
         # A stopped pool of one node waits for its operator.
         stand_ins.command("resume", check=False)
+        stand_ins.command("doubts", "accept", check=False)
         with contextlib.suppress(saltpan.Error):
             return stand_ins.connect().list() == []
 

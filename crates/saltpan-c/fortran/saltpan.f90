@@ -30,7 +30,7 @@ module saltpan
     saltpan_refused = 3, saltpan_no_space = 4, saltpan_outcome_unknown = 5, &
     saltpan_not_found = 6, saltpan_already_exists = 7, saltpan_permission_denied = 8, &
     saltpan_deadlock = 9, saltpan_bad_index = 10, saltpan_bad_value = 11, &
-    saltpan_team_broken = 12, saltpan_not_repeatable = 13
+    saltpan_team_broken = 12, saltpan_not_repeatable = 13, saltpan_in_doubt = 14
 
   ! The length of a string that can hold any id.
   integer, parameter, public :: saltpan_id_length = 64

@@ -38,7 +38,8 @@ typedef enum {
     SALTPAN_BAD_INDEX = 10, /* An index lies outside the array. */
     SALTPAN_BAD_VALUE = 11, /* Any other bad argument. */
     SALTPAN_TEAM_BROKEN = 12,   /* A rank or its node is gone, or the ranks disagree: exit. */
-    SALTPAN_NOT_REPEATABLE = 13 /* A restart of the job would not repeat this call safely. */
+    SALTPAN_NOT_REPEATABLE = 13, /* A restart of the job would not repeat this call safely. */
+    SALTPAN_IN_DOUBT = 14        /* After a forced recovery: see `saltpan doubts`. Nothing changed. */
 } saltpan_status;
 
 /* One line about this thread's last failure. Valid until its next failure. */

@@ -28,6 +28,7 @@ fn code(error: Error) -> c_int {
     match (error.reason, error.kind) {
         (Some(Reason::TeamBroken), _) => 12,
         (Some(Reason::NotRepeatable), _) => 13,
+        (Some(Reason::InDoubt), _) => 14,
         (_, ErrorKind::RangeLost(_)) => 1,
         (_, ErrorKind::Unavailable) => 2,
         (_, ErrorKind::Refused) => 3,

@@ -184,7 +184,7 @@ pub enum Command {
     Upgrade(UpgradeArgs),
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
-    /// List the changes that a rebuild has left in doubt, or keep or undo them
+    /// After a forced recovery: show what is in doubt, accept it, and keep or undo changes
     Doubts {
         #[command(subcommand)]
         command: Option<DoubtsCommand>,

@@ -4,12 +4,13 @@ use anyhow::Result;
 use saltpan_proto::NodeId;
 use saltpan_proto::recovery::{Resume, Resumed};
 
+use crate::doubts;
 use crate::target::Target;
 use crate::words::{date, list};
 
 pub fn run(target: &Target, lost: Vec<NodeId>) -> Result<()> {
-    let word = Resume::without(lost);
-    let Resumed::From { members, lost, version, unix_s } = target.connect()?.resume(word)? else {
+    let (pool, word) = (target.connect()?, Resume::without(lost));
+    let Resumed::From { members, lost, version, unix_s } = pool.resume(word)? else {
         println!("the directory runs by itself; nothing was changed");
         return Ok(());
     };
@@ -26,11 +27,10 @@ pub fn run(target: &Target, lost: Vec<NodeId>) -> Result<()> {
             list("voter", &lost)
         );
     }
-    if let Some(unix_s) = unix_s.filter(|_| !members.is_empty()) {
+    if !doubts::recoveries(&pool)?.last_changes_unix_s.is_empty() {
         println!(
-            "if the pool took any commit after {}, a disk has gone back in time and those commits \
-             are missing: stop the pool, and see \"Two histories\" in the runbook",
-            date(unix_s)
+            "if a disk has gone back in time, later commits are missing; so each user's calls raise \
+             InDoubt until that user runs `saltpan doubts accept`"
         );
     }
     Ok(())

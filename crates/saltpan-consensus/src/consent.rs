@@ -21,6 +21,9 @@ pub(crate) struct Consent {
     pub lost: BTreeSet<NodeId>,
     /// The end of the newest log when it was given. A branch beyond that has used it up.
     pub after: u64,
+    /// The restart puts nothing more in doubt: `saltpan up` has heard every node that the pool ever had,
+    /// or a rebuild has stopped the users already.
+    pub is_harmless: bool,
 }
 
 /// The last consent that a node has been given.
@@ -36,10 +39,10 @@ impl HeldConsent {
         self.0 = None;
     }
 
-    /// The voters that are lost, if it holds a consent that is still valid in this lineage.
-    pub fn lost(&self, lineage: &Lineage) -> Option<&BTreeSet<NodeId>> {
+    /// The consent, if it is still valid in this lineage.
+    pub fn get(&self, lineage: &Lineage) -> Option<&Consent> {
         let (consent, given_at) = self.0.as_ref()?;
         (given_at.elapsed() < VALID_FOR && lineage.last_after() <= Some(consent.after))
-            .then_some(&consent.lost)
+            .then_some(consent)
     }
 }

@@ -201,7 +201,8 @@ async fn announce(shared: &Shared, contents: &Contents) -> Result<(), StoreError
     // Or the recovery poll would wait for the lost nodes, which the old record has as running.
     shared.learn_membership(directory.membership());
     // The order was the operator's word for this one start of a lone voter.
-    shared.consent.lock().give(Consent { lost: Default::default(), after: position.index });
+    let consent = Consent { lost: BTreeSet::new(), after: position.index, is_harmless: true };
+    shared.consent.lock().give(consent);
     match watermark::flush(shared, *position).await {
         Reply::Saved { .. } => Ok(()),
         _ => Err(std::io::Error::other("the newest commit cannot be saved").into()),

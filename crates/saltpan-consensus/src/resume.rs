@@ -95,7 +95,9 @@ fn judge(
         return Err(why);
     }
     let lost = poll.silent_voters();
-    let consent = Consent { lost: lost.iter().copied().collect(), after: newest.index };
+    let is_harmless = word.whole_pool.is_some() && lost.is_empty();
+    let consent =
+        Consent { lost: lost.iter().copied().collect(), after: newest.index, is_harmless };
     let members = view.known_members();
     let (version, unix_s) = (Version(newest.index), poll.last_change_unix_s());
     Ok(Some((consent, Resumed::From { members, lost, version, unix_s })))

@@ -79,6 +79,9 @@ pub(crate) struct Shared {
     pub consent: Mutex<HeldConsent>,
     /// See [`crate::wire::Report::has_taken_part`].
     pub has_taken_part: AtomicBool,
+    /// The last term of a log from which some voter has gone on by an operator's word, and without proof
+    /// that it is complete. It travels with votes, so whoever is elected logs it before all else.
+    pub unlogged_recovery: Mutex<Option<u64>>,
     claim: Mutex<Claim>,
     /// This process has joined, or another has this node's id and this one must stop.
     pub claim_decided: Notify,
@@ -120,6 +123,7 @@ impl Shared {
             acceptance: Mutex::default(),
             consent: Mutex::default(),
             has_taken_part: AtomicBool::new(false),
+            unlogged_recovery: Mutex::default(),
             claim: Mutex::new(Claim::new(host.random())),
             claim_decided: Notify::new(),
             fences: Mutex::default(),
@@ -235,6 +239,12 @@ impl Shared {
         view.membership.members.get(&other.node).is_some_and(|it| other.process.is_replaced_by(it))
     }
 
+    /// See [`Self::unlogged_recovery`].
+    pub fn learn_of_recovery(&self, after_term: Option<u64>) {
+        let mut known = self.unlogged_recovery.lock();
+        *known = after_term.max(*known);
+    }
+
     pub fn is_halted(&self) -> bool {
         self.histories.lock().halted.is_some()
     }
@@ -278,6 +288,7 @@ impl Shared {
         if matches!(ruling, Ruling::Follow(_) | Ruling::Halt) {
             *self.leader.lock() = None;
             self.fences.lock().clear();
+            *self.unlogged_recovery.lock() = None;
             self.news.notify_one();
             self.history_changed.notify_one();
         }

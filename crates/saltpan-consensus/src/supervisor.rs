@@ -259,12 +259,13 @@ async fn hold_recovery_poll(shared: &Shared) -> Conditions {
         let verdict = take_round(shared, &mut live_quorum_since, &mut reports).await;
         let earlier = std::mem::take(&mut silent_since);
         match verdict {
-            Some(Verdict::Resume { conditions, silent }) => {
+            Some((Verdict::Resume { conditions, silent }, is_forced)) => {
                 let since = |node| (node, earlier.get(&node).copied().unwrap_or_else(Instant::now));
                 silent_since = silent.iter().copied().map(since).collect();
                 let is_binding = promise.binds(shared, &reports, conditions).await;
                 if is_binding && silent_since.values().all(|since| since.elapsed() >= GRACE_PERIOD)
                 {
+                    shared.learn_of_recovery(is_forced.then_some(conditions.min_last.term));
                     return conditions;
                 }
                 shared.set_problem(format!(
@@ -272,19 +273,20 @@ async fn hold_recovery_poll(shared: &Shared) -> Conditions {
                     list(silent)
                 ));
             }
-            Some(Verdict::Wait(why)) => shared.set_problem(why),
+            Some((Verdict::Wait(why), _)) => shared.set_problem(why),
             None => shared.replica.lock().problem = None,
         }
         sleep(POLL_PAUSE).await;
     }
 }
 
-/// Asks the voters, and every other node too if a recovery poll is called for.
+/// Asks the voters, and every other node too if a recovery poll is called for. Also says whether a
+/// restart would rest on the operator's word alone.
 async fn take_round(
     shared: &Shared,
     live_quorum_since: &mut Option<Instant>,
     reports: &mut BTreeMap<NodeId, Report>,
-) -> Option<Verdict> {
+) -> Option<(Verdict, bool)> {
     let votes = || shared.view.lock().voter_set.votes(shared.config.node);
     let voters = shared.view.lock().voter_addresses();
     let (sender, membership) = (shared.sender(), shared.view.lock().membership.changed);
@@ -301,16 +303,18 @@ async fn take_round(
     let may_vote = view.voter_set.votes(sender.node) && view.admits(sender.node, &sender.address);
     drop_failed_logs(view, reports);
     let poll = RecoveryPoll { view, reports };
-    may_vote.then(|| match poll.verdict() {
+    let consent = shared.consent.lock().get(&view.voter_set.lineage).cloned();
+    let verdict = may_vote.then(|| match poll.verdict() {
         wait @ Verdict::Wait(_) => wait,
         // No fence stands where a leader is heard, so only a `Join` shuts out an earlier process.
         _ if poll.hears_leader() && !has_joined => {
             Verdict::Wait("a restarted voter is waiting to join the pool".into())
         }
         resume => other_history(shared, &poll)
-            .or_else(|| poll.lacks_consent(shared.consent.lock().lost(&view.voter_set.lineage)))
+            .or_else(|| poll.lacks_consent(consent.as_ref().map(|it| &it.lost)))
             .map_or(resume, Verdict::Wait),
-    })
+    })?;
+    Some((verdict, consent.is_some_and(|it| !it.is_harmless) && poll.may_lack_commits()))
 }
 
 /// Why logs that are enough to resume from must not be, since that could start a second history.

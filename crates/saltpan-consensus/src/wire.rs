@@ -213,6 +213,8 @@ pub(crate) struct Envelope {
     pub min_last: Position,
     /// The one that the sender has for the receiver's node.
     pub fence: Option<Fence>,
+    /// The sender's [`Shared::unlogged_recovery`](crate::shared::Shared::unlogged_recovery).
+    pub unlogged_recovery: Option<u64>,
 }
 
 /// The leader's answer to [`Call::Admit`].
@@ -250,6 +252,8 @@ pub(crate) struct Report {
     pub membership: Option<Membership>,
     /// Where it calls the voters.
     pub voter_addresses: BTreeSet<String>,
+    /// This process has joined the pool, so it knows of every commit that its node has ever saved.
+    pub has_joined: bool,
 }
 
 /// What a node's log amounts to. All zeros if it has none.

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
-use saltpan_proto::{ArrayId, Error, Garbage, Incarnation, NodeId, Result, TxnId, Version};
+use saltpan_proto::{
+    ArrayId, Error, ForcedRecoveries, Garbage, Incarnation, NodeId, Result, TxnId, Version,
+};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::arrays::Arrays;
@@ -46,6 +48,11 @@ pub struct Directory {
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
     /// The versions that a rebuild has skipped or left in doubt. Readers may have seen other bytes there.
     pub(crate) uncertain_versions: Vec<Range<Version>>,
+    #[serde(default)]
+    pub(crate) forced_recoveries: ForcedRecoveries,
+    /// The `after_term` of the last [`Maintenance::ForceRecovery`].
+    #[serde(default)]
+    pub(crate) forced_after_term: u64,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -171,6 +178,8 @@ impl Directory {
             outliners: self.outliners.clone(),
             purged: self.purged.clone(),
             overdrawn: self.overdrawn.clone(),
+            forced_recoveries: self.forced_recoveries.clone(),
+            forced_after_term: self.forced_after_term,
             uncertain_versions: self.uncertain_versions.clone(),
             shortages: Vec::new(),
             unmet: None,
@@ -234,6 +243,7 @@ impl Directory {
     }
 
     fn dispatch(&mut self, command: Command, budget: &StepBudget) -> Result<Applied> {
+        self.check_accepted(&command)?;
         let done = |()| Applied::Done;
         match command {
             Command::Join {
@@ -335,6 +345,7 @@ impl Directory {
             Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::JoinTiles { array } => self.join_tiles(array),
+            Maintenance::ForceRecovery { after_term } => self.force_recovery(after_term),
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

@@ -404,7 +404,15 @@ impl Engine {
         if !user.operator {
             self.check_may_refuse(user, txn).await?;
         }
-        unpack!(self.0.submit(Command::Refuse { txn }).await?, Applied::Outcome(outcome) => outcome)
+        let answer = self.0.submit(Command::Refuse { txn }).await;
+        // A directory that was forced to go on calls the commits that it lacks refused, or unknown.
+        if matches!(
+            answer,
+            Ok(Applied::Outcome(Outcome::Refused)) | Err(Error { kind: ErrorKind::NotFound, .. })
+        ) {
+            self.0.ask(Query::Accepted { uid: user.uid }).await?;
+        }
+        unpack!(answer?, Applied::Outcome(outcome) => outcome)
     }
 
     /// Ids can be guessed, and only a transaction's own node knows whose it is. Silence proves

@@ -346,6 +346,8 @@ pub enum CatalogChange {
     Revise { revision: Box<Revision>, lengths: Vec<(String, u64)> },
     /// Keeps or undoes a [`Doubt`](crate::Doubt), which gives its transactions this outcome.
     Settle { doubt: u64, outcome: crate::Outcome },
+    /// Accepts the [`ForcedRecoveries`](crate::ForcedRecoveries) so far, for the user or for everyone.
+    AcceptRecovery { is_for_everyone: bool },
 }
 
 impl From<Revision> for CatalogChange {
@@ -423,7 +425,7 @@ impl CatalogChange {
             | Self::SetAccess { name, .. }
             | Self::Purge { name, .. }
             | Self::DeleteSnapshot { name, .. } => check_name(name),
-            Self::SetQuota { .. } | Self::Settle { .. } => Ok(()),
+            Self::SetQuota { .. } | Self::Settle { .. } | Self::AcceptRecovery { .. } => Ok(()),
         }
     }
 }

@@ -57,7 +57,7 @@ pub enum Reason {
     Conflict(Conflict),
     /// The name lies under a hidden group that has been deleted.
     StageGone,
-    /// A rebuild of the directory could not tell whether the last change to it was committed.
+    /// A forced recovery may have lost commits, or a rebuild could not tell whether one was made.
     InDoubt,
     /// An array was asked for, and the name is a group's.
     IsGroup,

@@ -16,6 +16,8 @@ pub enum Bug {
     ZerosForLost,
     /// Old versions are collected whoever is reading them.
     EarlyCollection,
+    /// An operator's word is taken as proof that no commit is missing.
+    TrustedRecovery,
 }
 
 #[cfg(feature = "planted")]
@@ -29,7 +31,7 @@ impl Bug {
     fn from_environment() -> Option<Self> {
         use Bug::*;
         let name = std::env::var("SALTPAN_PLANTED").ok()?;
-        [AckBeforeSync, NoFencing, StaleBegin, ZerosForLost, EarlyCollection]
+        [AckBeforeSync, NoFencing, StaleBegin, ZerosForLost, EarlyCollection, TrustedRecovery]
             .into_iter()
             .find(|bug| format!("{bug:?}") == name)
     }

@@ -167,6 +167,9 @@ pub struct DirectoryStatus {
     pub users: BTreeMap<u32, UserStatus>,
     /// What it is safe to switch off.
     pub safety: Safety,
+    /// The restarts that may have lost commits, and who has accepted them.
+    #[serde(default)]
+    pub forced_recoveries: crate::ForcedRecoveries,
 }
 
 /// What one user makes the pool hold.

@@ -33,6 +33,11 @@ impl Caller {
         CALLER.scope(self, work)
     }
 
+    /// The user, unless it is the pool.
+    pub fn uid(self) -> Option<u32> {
+        if let Self::User(uid) | Self::Waiter(uid) = self { Some(uid) } else { None }
+    }
+
     /// The same user, as a [`Self::Waiter`].
     #[must_use]
     pub fn waiting(self) -> Self {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_proto::directory::{Applied, Command, Commit};
-use saltpan_proto::{Committed, Error, ErrorKind, Outcome, TxnId};
+use saltpan_proto::{Committed, Error, ErrorKind, Outcome, Reason, TxnId};
 use saltpan_runtime::fake::SeededRng;
 use tokio::time::sleep;
 
@@ -57,6 +57,7 @@ pub async fn ask(cluster: &Cluster, rng: &SeededRng, index: usize) {
         Some(Ok(outcome)) => outcome,
         Some(Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })) | None => return,
         // Until the operator has settled what a rebuild left in doubt.
+        Some(Err(Error { reason: Some(Reason::InDoubt), .. })) => return,
         Some(Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }))
             if cluster.scenario.has_histories =>
         {

@@ -66,6 +66,8 @@ pub struct Cluster {
     /// The transaction that last began its end call.
     pub committing: watch::Sender<Option<TxnId>>,
     pub is_winding_down: AtomicBool,
+    /// An operator has given some node up, so the user expects to be stopped, and accepts that at once.
+    pub accepts_recoveries: AtomicBool,
     /// The founder has yet to start, and to be told that it may.
     is_new: AtomicBool,
 }
@@ -116,6 +118,7 @@ impl Cluster {
             arrays: watch::Sender::new(None),
             committing: watch::Sender::new(None),
             is_winding_down: false.into(),
+            accepts_recoveries: false.into(),
             is_new: true.into(),
         };
         cluster.network.set_conditions(cluster.usual_conditions());

@@ -17,7 +17,7 @@ use crate::cluster::{Cluster, Node, operator};
 use crate::health::{self, eventually};
 use crate::program::Program;
 use crate::script::Script;
-use crate::{Promise, Violation, arbiter, revisions};
+use crate::{Promise, Violation, arbiter, lost_commit, revisions};
 
 pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     let rng = &cluster.world.rng();
@@ -40,6 +40,10 @@ pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
         }
     };
     eventually(Promise::Loud, nothing_is_lost).await?;
+
+    if cluster.scenario.loses_a_commit {
+        return lost_commit::run(cluster, rng).await;
+    }
 
     delete(cluster, rng, Array::Scratch).await?;
     eventually(Promise::Protected, async || find_missing_copy(cluster).await).await?;

@@ -97,6 +97,9 @@ async fn find_fault(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
         resume_whole_pool(cluster, rng).await;
     }
     let (directory, status) = status?;
+    if let Some(what) = directory.forced_recoveries.awaiting(operator().uid) {
+        return Err(what);
+    }
     if directory.doubts > 0 {
         if has_histories {
             keep_doubts(cluster, rng).await;

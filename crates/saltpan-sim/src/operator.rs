@@ -1,7 +1,13 @@
-//! What the operator says of lost and moved nodes.
+//! What the operator says of lost and moved nodes, and the user's answer to that.
 
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use saltpan_consensus::Freshness;
+use saltpan_proto::directory::Query;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
-use saltpan_proto::{CatalogChange, NodeId, Outcome};
+use saltpan_proto::{CatalogChange, NodeId, Outcome, Reason};
 use saltpan_runtime::fake::SeededRng;
 
 use crate::cluster::{Cluster, Node, operator};
@@ -9,6 +15,7 @@ use crate::cluster::{Cluster, Node, operator};
 /// Declares lost those of the `faulty` nodes that the directory waits for. Each list is tried, since
 /// one that names a node that answers is refused.
 pub async fn resume_if_asked(cluster: &Cluster, rng: &SeededRng, faulty: &[usize]) {
+    cluster.accepts_recoveries.store(true, Relaxed);
     let lists = std::iter::once(faulty).chain(faulty.chunks(1));
     for lost in lists {
         let lost = lost.iter().map(|&node| NodeId(node as u32));
@@ -43,6 +50,29 @@ pub async fn accept_rebuild(cluster: &Cluster, rng: &SeededRng, destroyed: &[usi
     }
 }
 
+/// Runs `saltpan doubts accept` whenever the user is stopped with cause. A pool that stops its user
+/// without one makes no progress.
+pub async fn accept_recoveries(cluster: Arc<Cluster>) {
+    const LOOK_EVERY: Duration = Duration::from_millis(250);
+    let rng = cluster.world.rng();
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let is_stopped = async |node: Node| {
+            let query = Query::Accepted { uid: operator().uid };
+            let answer = node.control.ask(query, Freshness::Newest, LOOK_EVERY * 4).await;
+            answer.is_err_and(|error| error.reason == Some(Reason::InDoubt))
+        };
+        let is_due = || cluster.accepts_recoveries.load(Relaxed);
+        if is_due() && cluster.on_any(&rng, is_stopped).await == Some(true) && is_due() {
+            let change = CatalogChange::AcceptRecovery { is_for_everyone: false };
+            let accept = async |node: Node| node.engine.catalog(&operator(), change).await;
+            if cluster.on_any(&rng, accept).await == Some(Ok(())) {
+                cluster.history().count("forced recoveries that were accepted", 1);
+            }
+        }
+    }
+}
+
 /// Keeps what a rebuild has left in doubt. Only the newest log is rebuilt, so none of it was refused.
 pub async fn keep_doubts(cluster: &Cluster, rng: &SeededRng) {
     let doubts = cluster.on_any(rng, async |node| node.engine.doubts(0).await).await;
@@ -56,7 +86,7 @@ pub async fn keep_doubts(cluster: &Cluster, rng: &SeededRng) {
 }
 
 /// Whether the directory runs afterwards.
-async fn resume(cluster: &Cluster, rng: &SeededRng, word: Resume) -> bool {
+pub async fn resume(cluster: &Cluster, rng: &SeededRng, word: Resume) -> bool {
     let resumed =
         cluster.on_any(rng, async |node| node.engine.resume(&operator(), word).await).await;
     tracing::debug!(target: "sim", "`resume` gives {resumed:?}");

@@ -11,6 +11,7 @@ use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, Programs, operator};
 use crate::history::History;
 use crate::nemesis::{Histories, Nemesis};
+use crate::operator::accept_recoveries;
 use crate::scenario::Scenario;
 use crate::{Promise, Report, Violation, arbiter, checker, finale, health, program, tally};
 
@@ -58,6 +59,7 @@ async fn simulate(
     let ending = async {
         let first_images = set_up(&cluster.0, &rng).await?;
         world.spawn(arbiter::run(cluster.0.clone()));
+        world.spawn(accept_recoveries(cluster.0.clone()));
         program::survivors::start(&cluster.0);
         Nemesis::new(&cluster.0, first_images).run().await?;
         finale::run(&cluster.0).await

@@ -29,6 +29,8 @@ pub const FIRST_REVISION_SEED: u64 = 9_000_000;
 pub const FIRST_HISTORY_SEED: u64 = 30_000_000;
 /// Seeds below this have no voter that is declared lost after a power cut.
 pub const FIRST_RESUME_SEED: u64 = 50_000_000;
+/// The million seeds from this one end with a forced recovery that lacks a confirmed commit.
+pub const FIRST_LOST_COMMIT_SEED: u64 = 52_000_000;
 /// A million seeds from this one on have holds and staggered boots.
 pub const FIRST_REBOOT_SEED: u64 = 4_000_000;
 /// A million seeds from this one have nodes that are slow, stutter or cannot be dialled.
@@ -95,6 +97,8 @@ pub struct Scenario {
     pub has_histories: bool,
     /// Whether the directory is resumed without nodes that return late from a power cut.
     pub has_resumes: bool,
+    /// Whether the run ends with a forced recovery from disks that lack a confirmed commit.
+    pub loses_a_commit: bool,
     pub has_reboots: bool,
     /// Whether most of its faults leave a node running, but slow or not to be dialled.
     pub has_slow_nodes: bool,
@@ -140,6 +144,8 @@ impl Scenario {
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
             has_reboots: seed / 1_000_000 == FIRST_REBOOT_SEED / 1_000_000,
             has_resumes: seed >= FIRST_RESUME_SEED,
+            loses_a_commit: seed / 1_000_000 == FIRST_LOST_COMMIT_SEED / 1_000_000
+                && nodes >= VOTERS,
             has_slow_nodes: seed / 1_000_000 == FIRST_SLOW_NODE_SEED / 1_000_000,
             has_survivors: (FIRST_SURVIVOR_SEED..FIRST_SURVIVOR_SEED + 1_000_000).contains(&seed)
                 || seed >= 20 * FIRST_SURVIVOR_SEED,

@@ -7,9 +7,9 @@ use saltpan_proto::planted::Bug;
 use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
     FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED,
-    FIRST_LOCAL_LAYOUT_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED,
-    FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED,
-    FIRST_WIDE_SEED, Promise, Report, Summary, run, run_with,
+    FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED,
+    FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED,
+    FIRST_SURVIVOR_SEED, FIRST_WIDE_SEED, Promise, Report, Summary, run, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -209,6 +209,15 @@ fn every_promise_holds_when_voters_are_declared_lost_and_return() {
 }
 
 #[test]
+fn no_read_is_answered_after_a_forced_recovery_that_lacks_a_commit() {
+    let summary = run_all((FIRST_LOST_COMMIT_SEED..).take(12), threads(), run);
+    assert_all_pass(&summary);
+    for how in ["rebuild", "resume"] {
+        assert!(summary.counts().contains_key(&*format!("reads that were stopped after a {how}")));
+    }
+}
+
+#[test]
 fn every_promise_holds_when_a_nodes_ranks_commit_together() {
     let summary = run_all((FIRST_RANK_SEED..).take(12), threads(), run);
     assert_all_pass(&summary);
@@ -303,8 +312,9 @@ fn a_seed_replays_exactly() {
 
 /// Tries seeds until one shows the bug as a breach of this promise. These seeds pass without it.
 fn assert_caught(bug: Bug, promise: Promise) {
+    let first = if bug == Bug::TrustedRecovery { FIRST_LOST_COMMIT_SEED } else { 0 };
     let caught = OnceLock::new();
-    run_all((0..200).take_while(|_| caught.get().is_none()), threads(), |seed| {
+    run_all((first..first + 200).take_while(|_| caught.get().is_none()), threads(), |seed| {
         bug.plant();
         let report = run(seed);
         if let Some(violation) = report.violation.as_ref().filter(|found| found.promise == promise)
@@ -329,6 +339,11 @@ fn committing_without_fencing_is_caught() {
 #[test]
 fn a_stale_begin_is_caught() {
     assert_caught(Bug::StaleBegin, Promise::Visible);
+}
+
+#[test]
+fn a_stale_read_after_a_forced_recovery_is_caught() {
+    assert_caught(Bug::TrustedRecovery, Promise::Visible);
 }
 
 #[test]

@@ -39,6 +39,7 @@ CLAIMED_WITHIN_S = 18
 
 class Errors(Trees):
     def errors(self):
+        self.forced_recoveries()
         slowed = (each["slowed"] for each in self.events["lull"])
         self.figures["nodes slowed by waiting for cores, times"] = max(slowed, default=0)
         for op in (op for op in self.ops.values() if op.get("result", "ok") != "ok"):
@@ -58,7 +59,7 @@ class Errors(Trees):
                 is_due = self.crosses_a_rewrite(op) and not (is_append and self.is_in_lull(op))
                 self.expect(is_due, [24, 45], "missed what was there", op)
             if result == "InDoubt":
-                spans = self.events["doubted"]
+                spans = self.events["doubted"] + self.events["forced"]
                 is_due = any(e["t0"] <= op["t1"] and op["t0"] <= e["t1"] for e in spans)
                 self.expect(is_due, [89], "InDoubt although nothing was in doubt", op)
             if result == "NoSpace" and op["role"] not in FILLERS and op["t1"] < self.destroyed:
@@ -81,6 +82,17 @@ class Errors(Trees):
             is_gone = is_gone and op["fate"] != "yes"
             is_due = is_gone and self.excused(op["node"], op["t0"], op.get("t1", math.inf))
             self.expect(is_due, [24], "a part missed a batch that was there", op)
+
+    def forced_recoveries(self) -> None:
+        """A restart that no running process can vouch for stops all users until it is accepted."""
+        stops = self.events["stopped"]
+        for each in self.events["unproved"]:
+            is_stopped = any(each["t0"] <= stop["t0"] <= each["t1"] for stop in stops)
+            self.expect(is_stopped, [89], "a forced recovery stopped nobody", each)
+        for op in (op for op in self.ops.values() if op["kind"] in ("txn", "assign")):
+            if any(stop["t0"] < op["t0"] and op.get("t1", math.inf) < stop["t1"] for stop in stops):
+                is_refused = op["result"] != "ok"
+                self.expect(is_refused, [89], "served before a forced recovery was accepted", op)
 
     def was_full(self, text, t0, t1, full=FULL):
         """By the gauge's readings meanwhile, and the nearest on either side."""

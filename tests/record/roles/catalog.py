@@ -38,7 +38,7 @@ class Catalog(Client):
 
         def look():
             while True:
-                with contextlib.suppress(self.sp.Unavailable):
+                with contextlib.suppress(self.sp.Unavailable, self.sp.InDoubt):
                     pool = self.pool(self.any_node())
                     return {n: Handle(pool.open(n), "shelf").key for n in pool.list("shelf")}
                 time.sleep(0.3)

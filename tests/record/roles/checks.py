@@ -13,7 +13,7 @@ import numpy as np
 from ..client import COMMAND
 from ..log import now
 from ..stamps import TILED, ballast_row, whole
-from .programs import C_ERRORS
+from .programs import C_ERRORS, C_IN_DOUBT
 from .trials import Trials
 
 
@@ -49,9 +49,10 @@ class Checks(Trials):
                 if word == "saw":
                     seen[rest[0]] = [*map(int, rest[1:])]
                     continue
-                ends[rest[0]] = end = ["ok", *C_ERRORS, "another error"][min(int(rest[-1]), 10)]
+                names = dict(enumerate(["ok", *C_ERRORS])) | {C_IN_DOUBT: "InDoubt"}
+                ends[rest[0]] = end = names.get(int(rest[-1]), "another error")
                 self.claim(op, [43], "a Fortran call failed", end, "ok", needs="calm")
-                usual = "ok", "Unavailable", "Refused", "NoSpace", "OutcomeUnknown"
+                usual = "ok", "Unavailable", "Refused", "NoSpace", "OutcomeUnknown", "InDoubt"
                 self.claim(op, [43, 24], "a Fortran call failed oddly", end, *usual, needs=[via])
         for id in seen:
             if ends.get(id, "OutcomeUnknown") == "OutcomeUnknown":

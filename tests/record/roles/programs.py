@@ -21,6 +21,7 @@ from .trials import Trials
 
 C_ERRORS = ["RangeLost", "Unavailable", "Refused", "NoSpace", "OutcomeUnknown", "NotFound"]
 C_ERRORS += ["AlreadyExists", "PermissionDenied", "Deadlock"]
+C_IN_DOUBT = 14
 # It may still read the interpreter, wherever that is.
 UNPRIVILEGED = ["setpriv", f"--reuid={USERS[0]}", f"--regid={USERS[0]}", "--clear-groups"]
 UNPRIVILEGED += ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
@@ -59,6 +60,8 @@ class Programs(Trials):
         if not status:
             return
         text = self.c.saltpan_last_error().decode()
+        if status == C_IN_DOUBT:
+            raise self.sp.InDoubt(text)
         if status > len(C_ERRORS):
             raise ValueError(text)
         kind = C_ERRORS[status - 1]
@@ -172,7 +175,7 @@ class Programs(Trials):
         command += [self.dir, name, self.draw.choice(["ctypes", "mpi4py"]), *map(str, nodes)]
         done = subprocess.run(["timeout", "100", *command], env=env, capture_output=True, text=True)
         failure = done.returncode and f"{done.returncode}: {done.stderr[-500:]}"
-        is_told = re.search("errors.(Unavailable|Refused|OutcomeUnknown): ", done.stderr)
+        is_told = re.search("errors.(Unavailable|Refused|OutcomeUnknown|InDoubt): ", done.stderr)
         needs = "calm" if is_told and done.returncode != 124 else nodes  # 124 is a hang.
         full = re.search("errors.NoSpace: (.*directory.*)", done.stderr)
         if full and done.returncode == 1:  # It has to fit the gauge, as any other call's.

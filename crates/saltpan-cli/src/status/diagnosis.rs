@@ -109,6 +109,21 @@ impl Report {
                 first.held_by.join(", ")
             ));
         }
+        let recoveries = &directory.forced_recoveries;
+        let mut stopped = Vec::from_iter(directory.users.keys().copied());
+        stopped.retain(|&uid| recoveries.awaiting(uid).is_some());
+        if let Some(what) = stopped.first().and_then(|&uid| recoveries.awaiting(uid)) {
+            self.problems.push(format!(
+                "{what}: {} must each run `saltpan doubts accept`",
+                list("user", &Vec::from_iter(stopped.into_iter().map(user_name)))
+            ));
+        } else if !recoveries.last_changes_unix_s.is_empty() {
+            self.notes.push(
+                "since a forced recovery, a user is served only after `saltpan doubts accept`; all \
+                 owners have run it, and an operator can end this with `--everyone`"
+                    .into(),
+            );
+        }
         if directory.doubts > 0 {
             self.problems.push(format!(
                 "the rebuild left {} in doubt, whose arrays cannot be used: `saltpan doubts` lists \

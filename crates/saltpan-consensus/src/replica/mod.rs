@@ -172,9 +172,18 @@ impl Replica {
             || cx.shared.is_halted()
     }
 
+    /// A forced recovery that it knows of, and has yet to apply. It answers no question meanwhile.
+    fn unlogged_recovery(&self) -> Option<u64> {
+        let mut known = self.cx.shared.unlogged_recovery.lock();
+        known.take_if(|&mut after_term| self.state.directory.has_forced_recovery(after_term));
+        *known
+    }
+
     fn handle_call(&mut self, call: Call, responder: Responder) {
+        let is_in_doubt = self.unlogged_recovery().is_some();
         let Self { cx, raft, state, .. } = self;
         match (call, &mut self.leadership) {
+            (Call::Ask { .. } | Call::AskAttested { .. }, _) if is_in_doubt => decline(responder),
             (Call::Raft(envelope), _) => {
                 let has_room = !self.writer.is_swamped();
                 if let Some(message) = self.transport.receive(cx, raft, envelope, has_room) {
@@ -334,11 +343,12 @@ impl Replica {
         self.drive_raft();
         let Self { cx, raft, state, writer, leadership, .. } = self;
         let scheduler = leadership.as_ref().and_then(|leader| leader.scheduler.as_ref());
-        self.queries.answer_some(cx, state, raft.activity() == Activity::Leaderless, |query| {
+        let is_cut_off = raft.activity() == Activity::Leaderless;
+        self.queries.answer_some(cx, state, is_cut_off, |asker, query| {
             if let (&Query::Holds(pin), Some(scheduler)) = (query, scheduler) {
                 return scheduler.check_holds(&state.directory, pin).map(|()| Answer::Holds);
             }
-            let mut answer = state.directory.query(query);
+            let mut answer = state.directory.query_for(asker.uid(), query);
             if let (Ok(Answer::Status(status)), Some(scheduler)) = (&mut answer, scheduler) {
                 scheduler.annotate(&state.directory, status);
                 report_votes(cx.node(), &state.voter_set, &state.directory, &mut status.safety);
@@ -366,6 +376,7 @@ impl Replica {
 
     /// Proposes what may be proposed, and carries out all that Raft then decides.
     fn drive_raft(&mut self) {
+        let recovery = self.unlogged_recovery();
         if let Some(leader) = &mut self.leadership {
             if leader.scheduler.is_some()
                 && let Some(wait) =
@@ -376,6 +387,7 @@ impl Replica {
             leader.pipeline.propose(
                 self.cx.now(),
                 self.cx.shared.host.unix_time_s(),
+                recovery,
                 &mut self.raft,
             );
         }

@@ -100,6 +100,7 @@ impl Transport {
             raft.match_indexes.learn(match_indexes.voters());
         }
         raft.recorded = raft.recorded.max(envelope.recorded);
+        cx.shared.learn_of_recovery(envelope.unlogged_recovery);
         for bytes in &envelope.messages {
             let Ok(mut message) = super::parsing::message(bytes) else { continue };
             let is_addressed = message.from == from && message.to == raft.raw.raft.id;
@@ -194,6 +195,7 @@ impl Transport {
             messages,
             min_last: raft.min_last,
             fence: cx.shared.fences.lock().get(&to).copied(),
+            unlogged_recovery: *cx.shared.unlogged_recovery.lock(),
         };
         Some(Outgoing { address, request: cx.shared.request(Call::Raft(envelope)) })
     }

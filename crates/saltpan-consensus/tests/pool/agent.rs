@@ -133,12 +133,26 @@ impl Agent {
                 self.ledger.lock().acknowledged.push(name.clone());
                 Ok(name)
             }
+            Ok(Err(Error { reason: Some(Reason::InDoubt), name: None, .. })) => {
+                self.ledger.lock().stops += 1;
+                self.accept_recovery(within).await?;
+                Box::pin(self.write(padding_bytes, within)).await
+            }
             Ok(Err(refusal)) => Err(refusal.to_string()),
             Err(no_answer) => {
                 self.ledger.lock().never_logged.extend((!no_answer.maybe_logged).then_some(name));
                 Err(no_answer.why)
             }
         }
+    }
+
+    /// Runs `saltpan doubts accept`.
+    pub async fn accept_recovery(&self, within: Duration) -> Result<(), String> {
+        let txn = self.next_txn().ok_or("the node has not joined")?;
+        let change = CatalogChange::AcceptRecovery { is_for_everyone: false };
+        let command = Command::Catalog { txn, user: operator(), change, fresh_id: ArrayId(0) };
+        let answer = self.control.submit(command, within).await.map_err(|it| it.why)?;
+        answer.map(drop).map_err(|refusal| refusal.to_string())
     }
 
     pub async fn keep_writing(self) {

@@ -116,5 +116,6 @@ fn hazard_2_two_nodes_suffer_anything_while_any_others_restart() {
             }
             heal(&mut pool).await;
         }
+        assert_eq!(pool.ledger.lock().stops, 0, "two losses have stopped the user");
     });
 }

@@ -14,6 +14,8 @@ pub struct Ledger {
     pub never_logged: Vec<String>,
     /// The highest version in any answer, and a name that was acknowledged before it was asked for.
     pub newest: (Version, Option<String>),
+    /// How many writes a forced recovery has stopped.
+    pub stops: u64,
     pub reads_checked: u64,
     /// Stops the background writers.
     pub is_closed: bool,

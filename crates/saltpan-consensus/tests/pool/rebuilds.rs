@@ -69,6 +69,7 @@ impl Pool {
             let has_joined = || self.agent(node).unwrap().next_txn().is_some();
             self.await_that(seconds(5), "the node joins", has_joined).await;
             let settle = async move |agent: Agent| {
+                agent.accept_recovery(seconds(9)).await.unwrap();
                 let (txn, change) =
                     (agent.next_txn().unwrap(), CatalogChange::Settle { doubt, outcome });
                 let command =

@@ -1,9 +1,13 @@
 //! `saltpan resume`: what it accepts, and how far the operator's word reaches.
 
+use saltpan_consensus::{Freshness, on_behalf_of};
+use saltpan_proto::directory::Query;
 use saltpan_proto::recovery::Resumed;
+use saltpan_proto::{ArrayListing, Reason};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
+use crate::agent::Agent;
 use crate::harness::{Pool, address, for_seeds, seconds};
 
 /// A pool of five after a power cut, from which nodes 3 and 4 have not returned.
@@ -158,5 +162,62 @@ fn the_word_of_up_needs_every_node_of_its_layout_and_no_other_member() {
             panic!("it was not resumed")
         };
         assert_eq!(members.len(), 3);
+    });
+}
+
+/// Whether a user who accepts nothing is shown the arrays. `None` if the directory does not answer.
+async fn serves_user(pool: &Pool, node: usize) -> Option<bool> {
+    let list = async |it: Agent| {
+        let query = Query::Arrays(ArrayListing::default());
+        on_behalf_of(7, it.control.ask(query, Freshness::Newest, seconds(1) / 50)).await
+    };
+    match pool.on(node, list).await {
+        Ok(_) => Some(true),
+        Err(error) => (error.reason == Some(Reason::InDoubt)).then_some(false),
+    }
+}
+
+/// CON11. Any voter may be elected, also one that kept running, and the first leader may die at once.
+#[test]
+fn no_leader_answers_a_user_between_a_forced_restart_and_its_entry() {
+    for_seeds(0..24, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let restarted = pool.choose(1 + pool.rng.index(3), vec![0, 1, 2]);
+        pool.cut_power(&[&restarted[..], &[3, 4]].concat());
+        sleep(seconds(2)).await;
+        pool.start_all(restarted).await;
+        pool.start_resume(0, &[3, 4]).await;
+        if pool.rng.percent(50) {
+            pool.await_that(seconds(20), "a leader", || pool.leader().is_some()).await;
+            pool.start(pool.leader().unwrap());
+            pool.start_resume(0, &[3, 4]).await;
+        }
+        let deadline = pool.world.now() + seconds(30);
+        let is_served = loop {
+            assert!(pool.world.now() < deadline, "the directory stays stopped");
+            if let Some(is_served) = serves_user(&pool, pool.rng.index(3)).await {
+                break is_served;
+            }
+        };
+        assert!(!is_served);
+    });
+}
+
+/// A commit is on four nodes of these, so one of those that kept running knows of it, unless four stopped.
+#[test]
+fn a_forced_restart_stops_the_users_only_if_the_running_nodes_may_lack_a_commit() {
+    for_seeds(0..12, async |world| {
+        let size = 6 + world.rng().index(3);
+        let mut pool = Pool::up(world, size).await;
+        let mut stopped = pool.choose(3, pool.voters());
+        let is_proved = pool.rng.percent(50);
+        if !is_proved {
+            stopped.extend(pool.choose(1, pool.all_but(&stopped)));
+        }
+        pool.cut_power(&stopped);
+        pool.start_all(stopped[2..].to_vec()).await;
+        pool.resume(&stopped[..2]).await.unwrap();
+        pool.await_health(seconds(20)).await;
+        assert_eq!(pool.ledger.lock().stops == 0, is_proved);
     });
 }

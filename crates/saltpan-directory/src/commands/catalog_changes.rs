@@ -51,6 +51,9 @@ impl Directory {
                 self.arrays.doubts.check_quota(uid)?;
                 self.set_quota(uid, bytes);
             }
+            CatalogChange::AcceptRecovery { is_for_everyone } => {
+                self.accept_recovery(user, is_for_everyone)?
+            }
             CatalogChange::Settle { doubt, outcome } => {
                 self.settle_doubt(user, doubt, outcome, fresh_id)?
             }

@@ -138,6 +138,7 @@ impl Replay {
         for change in linked(std::mem::take(&mut self.changes)) {
             self.add_doubt(change);
         }
+        self.directory.doubt_last_commits();
         self.directory
     }
 

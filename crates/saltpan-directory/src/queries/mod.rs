@@ -96,6 +96,9 @@ impl Directory {
                 Answer::Landed(self.landed(*txn, arrays, *since))
             }
             Query::Doubts { after } => Answer::Doubts(self.arrays.doubts.page(*after)),
+            Query::Accepted { uid } => {
+                self.forced_recoveries.check(*uid).map(|()| Answer::Accepted)?
+            }
             Query::Status => Answer::Status(self.status()),
         })
     }

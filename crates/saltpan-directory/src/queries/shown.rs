@@ -53,6 +53,7 @@ impl Directory {
                 | Query::Membership
                 | Query::MembershipChanges { .. }
                 | Query::Status
+                | Query::Accepted { .. }
                 | Query::Doubts { .. }
                 | Query::Bloated { .. }
                 | Query::Landed { .. }

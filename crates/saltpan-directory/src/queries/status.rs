@@ -54,6 +54,7 @@ impl Directory {
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
             users,
             safety: Safety::default(),
+            forced_recoveries: self.forced_recoveries.clone(),
         }
     }
 

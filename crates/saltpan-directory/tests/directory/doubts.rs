@@ -27,6 +27,9 @@ impl Pool {
         }
         self.directory = replay.finish(Version(self.version().0 + 1000));
         (0..self.directory.membership().members.len() as u32).for_each(|node| self.start(node));
+        let (txn, change) = (self.txn(0), CatalogChange::AcceptRecovery { is_for_everyone: true });
+        let user = crate::pool::user(0);
+        assert!(self.apply(Command::Catalog { txn, user, change, fresh_id: ArrayId(0) }).is_ok());
         self.collect(&[]);
         self.restore();
     }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use saltpan_client::{Error, ErrorKind, Result};
 use saltpan_proto::PAGE_BYTES;
+use saltpan_proto::Reason;
 
 use super::Watch;
 use super::file::File;
@@ -80,7 +81,8 @@ fn patiently<T>(read: impl Fn() -> Result<T>) -> Result<T> {
     let started = Instant::now();
     loop {
         match read() {
-            Err(Error { kind: ErrorKind::Unavailable, .. }) if started.elapsed() < PATIENCE => {}
+            Err(Error { kind: ErrorKind::Unavailable, reason, .. })
+                if reason != Some(Reason::InDoubt) && started.elapsed() < PATIENCE => {}
             read => return read,
         }
         std::thread::sleep(TRY_EVERY);

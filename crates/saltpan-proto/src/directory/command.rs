@@ -175,6 +175,9 @@ pub enum Maintenance {
     JoinTiles { array: ArrayId },
     /// Like `Release`, of these arrays' versions alone, and for every silent node at once.
     ReleaseArrays { node: NodeId, lapsed_at: Version, arrays: Vec<ArrayId> },
+    /// A voter has gone on by an operator's word from a log that ended in this term, and the log may lack
+    /// confirmed commits. Only the first for that term counts.
+    ForceRecovery { after_term: u64 },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

@@ -84,6 +84,8 @@ pub enum Query {
     /// Fails unless some node has reported this pin. It is for a version that only its holders may read,
     /// and only the leader can answer. `Unavailable` until all nodes have reported since that became so.
     Holds(Pin),
+    /// Fails unless this user has accepted every forced recovery.
+    Accepted { uid: u32 },
 }
 
 /// The answer to a [`Query`].
@@ -126,6 +128,7 @@ pub enum Answer {
     /// `None` for an array that does not have the version.
     Pin(Vec<Option<PinnedArray>>),
     Holds,
+    Accepted,
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

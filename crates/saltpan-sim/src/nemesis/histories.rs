@@ -2,6 +2,7 @@
 //! them gives up a commit, so every promise holds throughout.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -83,6 +84,7 @@ impl Histories<'_> {
     async fn rebuild_after_three_losses(&self) {
         let Self { cluster, rng } = *self;
         self.announce("RebuildAfterThreeLosses");
+        cluster.accepts_recoveries.store(true, Relaxed);
         let (voters, mut logs) = (self.voters(), Vec::new());
         self.cluster.cut_all_power();
         for node in voters {

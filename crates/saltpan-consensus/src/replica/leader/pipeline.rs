@@ -32,6 +32,8 @@ pub(in crate::replica) struct Pipeline {
     proposed: VecDeque<(u64, Waiter)>,
     /// The date that the log has been told, which it is at most once a second.
     logged_unix_s: u64,
+    /// The last forced recovery that it has proposed.
+    recovery: Option<u64>,
     /// The last entry that may take long to apply.
     pub last_slow: u64,
 }
@@ -108,8 +110,15 @@ impl Pipeline {
         self.staged.push((entry_of(&Record::Admit(node)), waiter));
     }
 
-    /// Hands Raft what is staged, and the commands whose turn has come.
-    pub fn propose(&mut self, now: Duration, unix_s: u64, raft: &mut RaftNode) {
+    /// Hands Raft what is staged, and the commands whose turn has come. A forced `recovery` goes first,
+    /// so that it has the old log's date, and stops all that follows it.
+    pub fn propose(
+        &mut self,
+        now: Duration,
+        unix_s: u64,
+        recovery: Option<u64>,
+        raft: &mut RaftNode,
+    ) {
         let (mut batch, mut batch_bytes) = (std::mem::take(&mut self.staged), 0);
         while batch_bytes < MAX_BATCH_BYTES
             && let Some((charge, (entry, waiter))) = self.queued.poll(now)
@@ -117,12 +126,17 @@ impl Pipeline {
             batch_bytes += entry.data.len();
             batch.push((entry, Waiter { charge: Some(charge), ..waiter }));
         }
-        if batch.is_empty() {
+        let recovery = recovery.filter(|_| recovery > self.recovery);
+        if batch.is_empty() && recovery.is_none() {
             return;
         }
         if unix_s != self.logged_unix_s {
             let date = Record::Command(Command::Maintenance(Maintenance::SetDate { unix_s }), 0);
             batch.insert(0, (entry_of(&date), Waiter::default()));
+        }
+        if let Some(after_term) = recovery {
+            let force = Command::Maintenance(Maintenance::ForceRecovery { after_term });
+            batch.insert(0, (entry_of(&Record::Command(force, 0)), Waiter::default()));
         }
         let (entries, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let waiters = (raft.last().index + 1..).zip(waiters);
@@ -134,6 +148,7 @@ impl Pipeline {
         };
         if raft.raw.raft.step(proposal).is_ok() {
             self.logged_unix_s = unix_s;
+            self.recovery = self.recovery.max(recovery);
             for (index, waiter) in waiters {
                 if waiter.charge.is_none_or(|charge| charge.allowance > MAX_QUICK_STEPS) {
                     self.last_slow = index;

@@ -144,7 +144,7 @@ pub(in crate::replica) fn log_branch(
     is_resumed: bool,
 ) -> Option<Maintenance> {
     let voter_set = &state.voter_set;
-    let lost = cx.shared.consent.lock().lost(&voter_set.lineage).cloned();
+    let lost = cx.shared.consent.lock().get(&voter_set.lineage).map(|it| it.lost.clone());
     let has_restarted = is_resumed && voter_set.lineage.last_after() <= Some(raft.min_last.index);
     if !(has_restarted || lost.is_some())
         || voter_set.is_joint()
