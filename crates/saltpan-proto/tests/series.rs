@@ -63,5 +63,8 @@ fn a_sweep_on_one_copyset_is_one_set_and_five_bytes_for_each_extent() {
     let rotated = |number| extent(number, 60 << 20, (0..8).map(|at| Some((number + at) % 8)));
     let series = Series::of(&(0..1000).map(rotated).collect::<Vec<_>>());
     assert_eq!(series.sets().len(), 1);
-    assert!(schema::encode(&series).len() < 5100);
+    let half = Series::of(&(0..500).map(rotated).collect::<Vec<_>>());
+    let [bytes, half_bytes] = [series, half].map(|it| schema::encode(&it).len());
+    assert_eq!(bytes - half_bytes, 5 * 500);
+    assert!(bytes < 5 * 1000 + 200, "{bytes}");
 }
