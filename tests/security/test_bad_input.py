@@ -12,8 +12,8 @@ import pytest
 
 from standins import COMMAND
 
-# A frame with the call Hello { protocol: 9 }.
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 9])
+# A frame with the call Hello { protocol: 10 }.
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 10])
 
 
 def refusal(*args, env=None):

@@ -18,7 +18,7 @@ from .files import steps
 from .trials import Trials
 
 OWNER, STRANGER = 60006, 60007
-HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 9])  # It ends with `local::PROTOCOL`.
+HELLO = struct.pack("<I", 4) + bytes([0, 0, 0, 10])  # It ends with `local::PROTOCOL`.
 
 
 class Intruders(Trials):
