@@ -15,11 +15,14 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [changes-to-copies](changes-to-copies.md) | What becomes of a change to a pickled write view, or to an attribute's value? |
 | [one-rule-for-the-mount](one-rule-for-the-mount.md) | How does no reader of a mounted file carry on after a failed read? |
 | [rights-follow-ids](rights-follow-ids.md) | Who may read a deleted array, and how does the pool know a view's holder? |
+| [forced-recovery](forced-recovery.md) | What may an operator's word vouch for, when voters are lost? |
+| [clones-and-copies](clones-and-copies.md) | How is a node kept from its clone, and a pool from its copy? |
 
 ## Transactions and the directory
 
 | Entry | The question |
 |---|---|
+| [format-10](format-10.md) | Which encoding lets stored types grow, what does a commit pay for it, and why is the old state machine kept? |
 | [commit-protocol](commit-protocol.md) | How is a commit saved, atomic, fenced and over in 10 s? |
 | [small-commits](small-commits.md) | Where does the time of a 4 KiB commit go? |
 | [versioned-map](versioned-map.md) | How is a map of a million entries kept at many versions? |
@@ -165,6 +168,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [one-clock-for-a-record](one-clock-for-a-record.md) | How is a record from separate machines ordered, whatever their clocks say? |
 | [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
+| [leads-on-drives-and-restarts](leads-on-drives-and-restarts.md) | What became of four leads on drives, and of a clean restart on full flash? |
 | [model-checking](model-checking.md) | Does every order of a commit, a repair and two losses keep the promises? |
 | [status-behind-waiting-lookups](status-behind-waiting-lookups.md) | Why did `status` not name the `resume` that a busy pool waited for? |
 | [tracing-deaths](tracing-deaths.md) | Why did programs die of SIGBUS after a pause, and how does the record checker tell? |
@@ -776,7 +780,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [KN6](bug-KN6-groups-that-read-in-two-ways.md) | An upgrade changed what readers got of a subgroup |
 | [KN7](bug-KN7-chained-assignment.md) | `a[0][1] = 5` was lost |
 | [KN8](bug-KN8-healthy-before-the-third-parity.md) | A pool of 12+3 was healthy while extents were still 6+2 |
-| [KN9](bug-KN9-CON11-CON15-commits-with-no-witness.md) | Commits of which no witness answers (open) |
+| [KN9](bug-KN9-CON11-CON15-commits-with-no-witness.md) | Commits of which no witness answers |
 | [KN10](bug-KN10-a-replaced-voter-made-a-second-quorum.md) | A voter that had been replaced made a second quorum |
 | [KN11](bug-KN11-shunned-nodes-came-back.md) | A partial partition used up the restarts |
 | [KN12](bug-KN12-an-opener-waited-for-its-own-batch.md) | After a restart, a batch's opener waited for its own batch |
@@ -903,7 +907,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [FIL8](bug-FIL8-partition-by-column-and-row.md) | Tiles whose `partition` gives a column and a row were refused |
 | [HIS2](bug-HIS2-the-schedulers-node.md) | The loss of the Dask scheduler's node failed computations on healthy nodes |
 | [JOB30](bug-JOB30-cached-inputs.md) | A job that cached 300 inputs was refused |
-| [KN10](bug-KN10-a-clone-that-has-only-voted.md) | A clone that has voted, and not yet joined (open) |
+| [KN10](bug-KN10-a-clone-that-has-only-voted.md) | A clone that has voted, and not yet joined |
 | [KN12](bug-KN12-an-opener-with-a-new-name.md) | An opener with a new name waited for its own batch |
 | [KN20](bug-KN20-nested-groups-in-protobuf.md) | Nested groups in a Raft message overflowed a voter's stack |
 | [KN21](bug-KN21-overload-refused-begins.md) | An overloaded directory refused begins |

@@ -59,8 +59,6 @@ Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JO
 
 Each was seen once, or comes from reading.
 
-- `doctor` may pass a dead XFS drive. Without the systemd unit, an unmounted drive's folder is made again on the root file system. A node whose drives have all failed still counts as capacity.
 - `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
 - A threaded C program that forks was once killed for memory, on a node of 256 MiB under faults.
-- A clean restart may lose a written view's last bytes if the whole pool's flash is full.
 - After faults, users were charged up to 11.5 MiB of dead bytes on a quota of 48 MiB. Which old version kept them was not found.

@@ -107,7 +107,12 @@ def run_phase(phase: str, options: argparse.Namespace, workload: list[str]) -> d
         command = [*launcher, "saltpan", "bench", "rank", job, *workload]
         if not options.team:
             return Rank([*command, "--rank", str(rank), "--size", size], job, rank)
-        place = [f"PMI_RANK={rank}", f"PMI_SIZE={size}", f"PMI_JOBID={job}", "SALTPAN_JOIN_WAIT=120"]
+        place = [
+            f"PMI_RANK={rank}",
+            f"PMI_SIZE={size}",
+            f"PMI_JOBID={job}",
+            "SALTPAN_JOIN_WAIT=120",
+        ]
         return Rank(["env", *place, *command, "--team"], job, rank)
 
     before, times_ms = machine_counters(options.pid, options.flash), []
