@@ -295,10 +295,10 @@ mod tests {
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(4096))]
 
-        /// Mostly small bytes, which get past the tags and lengths into the fields.
+        /// Mostly small numbers, maps and arrays, which get past the tags and lengths into the fields.
         #[test]
         fn no_bytes_make_a_decoder_panic(
-            bytes in prop::collection::vec(prop_oneof![4 => 0..8u8, 1 => any::<u8>()], 0..64),
+            bytes in prop::collection::vec(prop_oneof![4 => 0..8u8, 3 => 0x80..0x86u8, 1 => 0x90..0x94u8, 1 => any::<u8>()], 0..64),
         ) {
             let _ = schema::decode::<Request>(&bytes);
             let _ = schema::decode::<Response>(&bytes);

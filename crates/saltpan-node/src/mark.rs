@@ -122,7 +122,22 @@ fn checksum(line: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::flash_dir::FlashDir;
+    use crate::flash_dir::{FlashDir, REPLICA, SHARDS};
+
+    #[test]
+    fn a_drive_with_only_shards_needs_no_upgrade_from_formats_8_and_9() {
+        let (pool, node, old) = (PoolId(1), NodeId(1), Stage::Old(Format::V9));
+        for (has_replica, stage) in [(false, Stage::Done), (true, old)] {
+            let temp = tempfile::tempdir().unwrap();
+            write(temp.path(), pool, node, old).unwrap();
+            if has_replica {
+                fs::create_dir(temp.path().join(REPLICA)).unwrap();
+                fs::write(temp.path().join(REPLICA).join("directory-log-0"), "old").unwrap();
+            }
+            FlashDir::claim_with(temp.path(), pool, node, &[SHARDS]).unwrap();
+            assert_eq!(read(temp.path(), pool, node).unwrap(), Some(stage));
+        }
+    }
 
     #[test]
     fn any_other_format_is_refused_untouched_with_its_own_remedy() {

@@ -14,15 +14,19 @@
 //!
 //! `schema.lock` has every tag, and a test compares it with the types.
 
+mod deserializer;
 mod serializer;
 
 use bytes::Bytes;
-use rmp_serde::decode::Error::InvalidMarkerRead;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use self::deserializer::Reader;
 use self::serializer::Tagging;
 use crate::{Error, Result};
+
+/// Serde's own readers of these take no numbered fields, so they are written as tuples.
+const UNTAGGED: [&str; 4] = ["Range", "RangeInclusive", "Duration", "SystemTime"];
 
 /// Encodes a value.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
@@ -33,11 +37,11 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 /// Decodes exactly one value. Any input is safe: garbage gives an error.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    let mut input = rmp_serde::Deserializer::from_read_ref(bytes);
+    let mut input = Reader::new(bytes);
     let value = T::deserialize(&mut input)
         .map_err(|error| Error::bad_value(format!("malformed message: {error}")))?;
-    match bool::deserialize(&mut input) {
-        Err(InvalidMarkerRead(_)) => Ok(value),
+    match input.rest {
+        [] => Ok(value),
         _ => Err(Error::bad_value("malformed message: trailing bytes")),
     }
 }
@@ -48,9 +52,6 @@ pub struct Retired;
 
 impl<'de> Deserialize<'de> for Retired {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        struct Retired(IgnoredAny);
-
-        Retired::deserialize(deserializer).map(|_| Self)
+        IgnoredAny::deserialize(deserializer).map(|_| Self)
     }
 }

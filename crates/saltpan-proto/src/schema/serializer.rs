@@ -1,5 +1,5 @@
-//! Writes MessagePack that `rmp_serde` reads. Its own serializer can only name fields, which takes
-//! four times the bytes, or leave their tags out.
+//! Writes MessagePack with tags. `rmp_serde` can only name fields, which takes nearly three times the
+//! bytes, or leave their tags out.
 
 use bytes::Bytes;
 use rmp::encode::{self, ByteBuf};
@@ -7,10 +7,10 @@ use rmp_serde::encode::Error;
 use serde::Serialize;
 use serde::ser::{self, Serializer};
 
+use super::UNTAGGED;
+
 type Result<T = ()> = std::result::Result<T, Error>;
 
-/// Serde's own readers of these take no numbered fields, so they are written as tuples.
-const UNTAGGED: [&str; 4] = ["Range", "RangeInclusive", "Duration", "SystemTime"];
 /// Most values are smaller, and then take one allocation.
 const FIRST_BYTES: usize = 512;
 

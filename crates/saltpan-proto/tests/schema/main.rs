@@ -91,6 +91,7 @@ proptest! {
         let answers = vec![Ok(()), Err(Error::range_lost("a", ranges.0.clone()))];
         let value = Everything { numbers, ranges, text, bytes: bytes.into(), answers };
         let encoded = encode(&value);
+        prop_assert_eq!(&rmp_serde::from_slice::<Everything>(&encoded).unwrap(), &value);
         prop_assert_eq!(decode(&encoded), Ok(value));
         prop_assert!(decode::<Everything>(&encoded[..encoded.len() - 1]).is_err());
         prop_assert!(decode::<Everything>(&[&encoded[..], &[extra]].concat()).is_err());
@@ -98,7 +99,12 @@ proptest! {
 }
 
 #[test]
-fn an_unknown_field_cannot_overflow_the_stack() {
+fn no_nesting_can_overflow_the_stack() {
+    #[derive(Deserialize)]
+    struct Tree(#[expect(dead_code, reason = "it is only decoded")] Vec<Self>);
+
+    assert!(decode::<Tree>(&[0x91, 0x91, 0x90]).is_ok());
+    assert!(decode::<Tree>(&[0x91; 1 << 20]).is_err());
     let nested = [&[0x81, 1, 0x83, 0, 7, 1, 0x90, 2][..], &[0x91; 1 << 20], &[0]].concat();
     assert!(decode::<Old>(&nested).is_err());
 }
