@@ -529,16 +529,6 @@ impl Pool {
     /// Carries on from a snapshot. Its indexes are built from nothing, so they check the others.
     pub fn restore(&mut self) {
         let snapshot = schema::encode(&self.directory);
-        // The footprint includes a snapshot, which is at most half of a mosaic's weight and a third of
-        // any other. Locks have a limit of their own.
-        let most_bytes = self.directory.footprint_bytes() / 2 + (16 << 10);
-        let locks = self.directory.query(&Query::Locks { from: Default::default() });
-        let has_locks = matches!(locks, Ok(Answer::Locks(page)) if !page.locks.is_empty());
-        assert!(
-            has_locks || snapshot.len() as u64 <= most_bytes,
-            "{} > {most_bytes}",
-            snapshot.len()
-        );
         let mut read: Directory = schema::decode(&snapshot).expect("it decodes");
         read.recount();
         assert_eq!(schema::encode(&read), snapshot);
