@@ -9,7 +9,7 @@ VENV ?= .venv
 BIN := $(VENV)/bin
 CORES := $(shell nproc)
 # A test uses two thirds of a core on average. The queue holds back those that use much more.
-WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) * 7 / 8)))
+WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) * 3 / 4)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
 # With few cores the builds and suites take turns.
 AT_ONCE := -j$(shell [ $(CORES) -ge 16 ] || echo 1)

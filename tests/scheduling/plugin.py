@@ -1,6 +1,8 @@
 """The queue as a scheduler of pytest-xdist, and the record of what each test cost."""
 
+import contextlib
 import os
+import signal
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -19,7 +21,13 @@ def pytest_addoption(parser: pytest.Parser) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    if hasattr(config, "workerinput") or not config.getoption("numprocesses"):
+    if hasattr(config, "workerinput"):
+        # Linux shares the cores out among sessions first, and each stand-in is one. In a single
+        # session, all the workers and what they run would get as much as one node.
+        if config.getoption("queue"):
+            os.setsid()
+        return
+    if not config.getoption("numprocesses"):
         return
     if config.getoption("queue"):
         config.pluginmanager.register(Queued(config))
@@ -101,6 +109,19 @@ class Queued:
 
     def __init__(self, config: pytest.Config) -> None:
         self._config = config
+        self._pids: dict[WorkerController, int] = {}
+
+    def pytest_configure_node(self, node: WorkerController) -> None:
+        self._pids[node] = node.gateway._rinfo().pid
+
+    def pytest_testnodedown(self, node: WorkerController) -> None:
+        self._pids.pop(node, None)
+
+    def pytest_keyboard_interrupt(self, excinfo: pytest.ExceptionInfo[BaseException]) -> None:
+        """Passes Ctrl-C on to the workers, which have left the terminal's session."""
+        for pid in self._pids.values() if excinfo.type is KeyboardInterrupt else ():
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(pid, signal.SIGINT)
 
     def pytest_xdist_make_scheduler(self) -> Scheduler:
         cores = len(os.sched_getaffinity(0))

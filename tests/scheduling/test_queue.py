@@ -3,6 +3,7 @@
 import heapq
 import os
 import random
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -12,6 +13,7 @@ import pytest
 from scheduling import costs
 from scheduling.costs import Cost
 from scheduling.queue import Queue, Room
+from standins import wait_until
 
 ROOM = Room(cores=8, mib_a_second=400)
 
@@ -73,13 +75,39 @@ def test_crashes(): os._exit(1)
 """
 
 
+def start_pytest(folder: Path, suite: str, *options: str) -> subprocess.Popen[str]:
+    (folder / "test_suite.py").write_text(suite)
+    command = [sys.executable, "-m", "pytest", "-p", "scheduling.plugin", "--queue", *options]
+    env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
+    return subprocess.Popen(command, cwd=folder, env=env, stdout=subprocess.PIPE, text=True)
+
+
 @pytest.mark.parametrize("workers", [1, 3])
 def test_a_failure_and_a_crashed_worker_fail_the_run_and_the_rest_still_run(tmp_path, workers):
-    (tmp_path / "test_suite.py").write_text(SUITE)
-    command = [sys.executable, "-m", "pytest", "-p", "scheduling.plugin", f"-n{workers}", "--queue"]
-    env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[1])}
-    options = {"cwd": tmp_path, "env": env, "capture_output": True, "text": True}
-    done = subprocess.run([*command, "--record-costs=costs.tsv"], **options)
-    assert done.returncode == pytest.ExitCode.TESTS_FAILED, done.stdout
-    assert "2 failed, 20 passed" in done.stdout
+    run = start_pytest(tmp_path, SUITE, f"-n{workers}", "--record-costs=costs.tsv")
+    printed = run.communicate()[0]
+    assert run.returncode == pytest.ExitCode.TESTS_FAILED, printed
+    assert "2 failed, 20 passed" in printed
     assert len(costs.read(tmp_path / "costs.tsv")) == 22
+
+
+ENDLESS_SUITE = """
+import os, pathlib, time
+def test_waits():
+    assert os.getsid(0) == os.getpid()
+    try:
+        pathlib.Path("begun").touch()
+        time.sleep(500)
+    except KeyboardInterrupt:
+        pathlib.Path("interrupted").touch()
+        raise
+"""
+
+
+def test_ctrl_c_reaches_a_worker_although_it_has_a_session_of_its_own(tmp_path):
+    run = start_pytest(tmp_path, ENDLESS_SUITE, "-n1")
+    wait_until((tmp_path / "begun").exists, "the test to begin", 300)
+    run.send_signal(signal.SIGINT)
+    run.communicate()
+    assert run.returncode == pytest.ExitCode.INTERRUPTED
+    assert (tmp_path / "interrupted").exists()
