@@ -165,6 +165,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 
 | Entry | The question |
 |---|---|
+| [tests-changed-for-the-rules](tests-changed-for-the-rules.md) | Are the tests that changed for the rules as strict as before? |
 | [one-clock-for-a-record](one-clock-for-a-record.md) | How is a record from separate machines ordered, whatever their clocks say? |
 | [simulation](simulation.md) | How does a whole pool run in one thread, from a seed? |
 | [simulation-bugs](simulation-bugs.md) | What did that find? |
