@@ -10,11 +10,11 @@ from pathlib import Path
 
 import pytest
 
-from saltpan._site_day import archive, reference
-from saltpan._site_day.board import Board, Orders, Phase
-from saltpan._site_day.plan import GROUP, PIECE_BYTES, Plan, home
-from saltpan._site_day.scheduler import Outlook, Queue
-from saltpan._site_day.summary import summarize
+from saltpan_site_day import archive, reference
+from saltpan_site_day.board import Board, Orders, Phase
+from saltpan_site_day.plan import GROUP, PIECE_BYTES, Plan, home
+from saltpan_site_day.scheduler import Outlook, Queue
+from saltpan_site_day.summary import summarize
 from standins import COMMAND, default_environment, wait_until
 
 TINY = "--nodes=8 --users=5 --field=1MiB --sweeps=2 --ranks=2 --job-nodes=3 --archive=16MiB"
@@ -70,7 +70,7 @@ def test_one_wrong_bit_fails_the_day(start_pool, capfd):
     Board(pool).create(plan)
 
     def job(user: int) -> subprocess.CompletedProcess[str]:
-        program = sys.executable, "-m", "saltpan._site_day.programs", json.dumps(asdict(plan))
+        program = sys.executable, "-m", "saltpan_site_day.programs", json.dumps(asdict(plan))
         return stand_ins.command("run", "--ranks=4", "--", *program, user, 1, check=False)
 
     def wrong_answers(printed: str) -> list[str]:
@@ -104,7 +104,7 @@ def test_a_job_whose_machine_died_after_its_last_commit_has_finished(pool, monke
         events.append({"event": event, "at": 10, **fields})
         outlook.orders = Orders(Phase.FINISH)
 
-    monkeypatch.setattr("saltpan._site_day.log.emit", emit)
+    monkeypatch.setattr("saltpan_site_day.log.emit", emit)
     board.create(plan)
     pool.open(f"{home(STENCIL)}/finished")[:] = 1
     Queue(board, plan, outlook, STENCIL).run()

@@ -17,7 +17,7 @@ pub fn to_python(target: &Target, verb: &str, args: &[OsString]) -> Result<()> {
 
 /// Becomes `saltpan bench site`, whose users run Python programs.
 pub fn to_site_day(target: &Target, args: &[OsString]) -> Result<()> {
-    to_module(target, "bench site", &["saltpan._site_day"], args)
+    to_module(target, "bench site", &["saltpan_site_day"], args)
 }
 
 /// Runs a module under the interpreter that this binary was installed with.

@@ -4,10 +4,10 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from saltpan._site_day.plan import Plan, home, kind_of
 from saltpan.array import Array
 from saltpan.pool import Pool
 from saltpan.teams import Step, team
+from saltpan_site_day.plan import Plan, home, kind_of
 
 
 def zipf(rng: random.Random, choices: Sequence[int]) -> int:

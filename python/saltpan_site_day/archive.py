@@ -1,8 +1,8 @@
 """Data at rest, which drains and repairs must move: stored before the day, and checked after it."""
 
-from saltpan._site_day import log, reference, tiling
-from saltpan._site_day.plan import GROUP, PIECE_BYTES, PIECE_SIDE, Plan
 from saltpan.pool import Pool
+from saltpan_site_day import log, reference, tiling
+from saltpan_site_day.plan import GROUP, PIECE_BYTES, PIECE_SIDE, Plan
 
 NAME = f"{GROUP}/archive"
 

@@ -6,8 +6,8 @@ from dataclasses import dataclass
 from statistics import fmean
 from typing import Any
 
-from saltpan._site_day.log import Event
-from saltpan._site_day.plan import PIECE_BYTES, TEAM_KINDS, Kind, kind_of
+from saltpan_site_day.log import Event
+from saltpan_site_day.plan import PIECE_BYTES, TEAM_KINDS, Kind, kind_of
 
 Span = tuple[float, float]
 _Events = defaultdict[str, list[Event]]

@@ -4,10 +4,10 @@ import json
 from dataclasses import asdict, dataclass, field
 from enum import IntEnum
 
-from saltpan._site_day import archive
-from saltpan._site_day.plan import FIRST_UID, GROUP, PIECE_SIDE, Kind, Plan, home, kind_of
 from saltpan.errors import NotFound
 from saltpan.pool import Pool
+from saltpan_site_day import archive
+from saltpan_site_day.plan import FIRST_UID, GROUP, PIECE_SIDE, Kind, Plan, home, kind_of
 
 
 class Phase(IntEnum):

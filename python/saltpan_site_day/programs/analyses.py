@@ -7,11 +7,11 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan._site_day import reference, tiling
-from saltpan._site_day.plan import Kind
-from saltpan._site_day.programs.job import Job, zipf
-from saltpan._site_day.reference import Cells
 from saltpan.teams import Step, team
+from saltpan_site_day import reference, tiling
+from saltpan_site_day.plan import Kind
+from saltpan_site_day.programs.job import Job, zipf
+from saltpan_site_day.reference import Cells
 
 _FIRST_CENTRES = [1 << 26, 1 << 28, 1 << 30, 1 << 31]
 _DENSE_FROM = 15 << 28

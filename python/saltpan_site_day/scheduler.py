@@ -7,10 +7,10 @@ import tempfile
 import time
 from dataclasses import asdict, dataclass
 
-from saltpan._site_day import commands, log
-from saltpan._site_day.board import Board, Orders, Phase
-from saltpan._site_day.plan import COMMAND, FIRST_UID, TEAM_KINDS, Kind, Plan, kind_of
 from saltpan.errors import OutcomeUnknown, Refused, Unavailable
+from saltpan_site_day import commands, log
+from saltpan_site_day.board import Board, Orders, Phase
+from saltpan_site_day.plan import COMMAND, FIRST_UID, TEAM_KINDS, Kind, Plan, kind_of
 
 _LOOK_EVERY_S = 0.2
 
@@ -75,7 +75,7 @@ class Queue:
 
     def _execute(self, number: int) -> tuple[int, str]:
         plan, user = self._plan, self._user
-        command = [plan.python, "-m", "saltpan._site_day.programs", json.dumps(asdict(plan))]
+        command = [plan.python, "-m", "saltpan_site_day.programs", json.dumps(asdict(plan))]
         command += [str(user), str(number)]
         variables = {}
         if self._kind in TEAM_KINDS:

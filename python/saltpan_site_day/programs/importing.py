@@ -4,9 +4,9 @@ import os
 import subprocess
 from pathlib import Path
 
-from saltpan._site_day import reference, tiling
-from saltpan._site_day.plan import COMMAND, home
-from saltpan._site_day.programs.job import Job
+from saltpan_site_day import reference, tiling
+from saltpan_site_day.plan import COMMAND, home
+from saltpan_site_day.programs.job import Job
 
 
 def run(job: Job) -> None:

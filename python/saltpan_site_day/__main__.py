@@ -9,12 +9,12 @@ import subprocess
 import sys
 import time
 
-from saltpan._site_day import conductor, faults, link, log, report, worker
-from saltpan._site_day.options import parse
-from saltpan._site_day.plan import DayFailed
-from saltpan._site_day.standins import StandIns
-from saltpan._site_day.summary import summarize
 from saltpan.errors import Error
+from saltpan_site_day import conductor, faults, link, log, report, worker
+from saltpan_site_day.options import parse
+from saltpan_site_day.plan import DayFailed
+from saltpan_site_day.standins import StandIns
+from saltpan_site_day.summary import summarize
 
 _FAILURES = DayFailed, Error, OSError, subprocess.TimeoutExpired
 

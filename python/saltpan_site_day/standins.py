@@ -10,8 +10,8 @@ import tempfile
 from collections.abc import Collection
 from pathlib import Path
 
-from saltpan._site_day import commands, log
-from saltpan._site_day.plan import COMMAND
+from saltpan_site_day import commands, log
+from saltpan_site_day.plan import COMMAND
 
 RACK_NODES = 2
 

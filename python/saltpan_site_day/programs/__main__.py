@@ -4,9 +4,9 @@ import json
 import sys
 
 import saltpan
-from saltpan._site_day.plan import Kind, Plan, kind_of
-from saltpan._site_day.programs import analyses, importing, notebook, stencil
-from saltpan._site_day.programs.job import Job
+from saltpan_site_day.plan import Kind, Plan, kind_of
+from saltpan_site_day.programs import analyses, importing, notebook, stencil
+from saltpan_site_day.programs.job import Job
 
 _PROGRAMS = {
     Kind.STENCIL: stencil.run,

@@ -7,10 +7,10 @@ import sys
 import time
 from collections.abc import Callable
 
-from saltpan._site_day import log, reference
-from saltpan._site_day.plan import Kind, home
-from saltpan._site_day.programs.job import Job, zipf
 from saltpan.errors import OutcomeUnknown, Refused, Unavailable
+from saltpan_site_day import log, reference
+from saltpan_site_day.plan import Kind, home
+from saltpan_site_day.programs.job import Job, zipf
 
 _BUSIEST_PAUSE_S = 0.1
 """The mean pause of the first notebook. The nth pauses n times as long."""

@@ -6,7 +6,7 @@ import subprocess
 import sys
 from typing import Any
 
-from saltpan._site_day.plan import COMMAND, FIRST_UID, DayFailed
+from saltpan_site_day.plan import COMMAND, FIRST_UID, DayFailed
 
 
 def run(*words: object, **options: Any) -> str:

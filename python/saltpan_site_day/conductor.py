@@ -7,10 +7,10 @@ import os
 import time
 from collections.abc import Callable, Collection, Iterator
 
-from saltpan._site_day import commands, log
-from saltpan._site_day.board import Board, Orders, Phase
-from saltpan._site_day.plan import GROUP, PIECE_BYTES, DayFailed, Kind, Plan
 from saltpan.pool import connect
+from saltpan_site_day import commands, log
+from saltpan_site_day.board import Board, Orders, Phase
+from saltpan_site_day.plan import GROUP, PIECE_BYTES, DayFailed, Kind, Plan
 
 _LOOK_EVERY_S = 0.25
 MARGIN = 0.25

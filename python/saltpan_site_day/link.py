@@ -5,8 +5,8 @@ import os
 import re
 import time
 
-from saltpan._site_day import commands
-from saltpan._site_day.plan import DayFailed
+from saltpan_site_day import commands
+from saltpan_site_day.plan import DayFailed
 
 _CLONE_NEWNET = 0x40000000
 _CLASSES = {"sport": "1:1", "dport": "1:2"}

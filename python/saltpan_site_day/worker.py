@@ -6,12 +6,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
-from saltpan._site_day import archive, commands, log
-from saltpan._site_day.board import Board, Phase
-from saltpan._site_day.plan import Plan
-from saltpan._site_day.scheduler import Outlook, Queue
 from saltpan.errors import OutcomeUnknown, Refused, Unavailable
 from saltpan.pool import connect
+from saltpan_site_day import archive, commands, log
+from saltpan_site_day.board import Board, Phase
+from saltpan_site_day.plan import Plan
+from saltpan_site_day.scheduler import Outlook, Queue
 
 _T = TypeVar("_T")
 

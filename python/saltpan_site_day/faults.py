@@ -4,9 +4,9 @@ import argparse
 import shutil
 import time
 
-from saltpan._site_day import commands, conductor, link, log
-from saltpan._site_day.plan import COMMAND, DayFailed
-from saltpan._site_day.standins import RACK_NODES, StandIns
+from saltpan_site_day import commands, conductor, link, log
+from saltpan_site_day.plan import COMMAND, DayFailed
+from saltpan_site_day.standins import RACK_NODES, StandIns
 
 _DRAINED = 1
 _RACK = list(range(RACK_NODES, 2 * RACK_NODES))

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterator
 
-from saltpan._site_day.reference import Box
+from saltpan_site_day.reference import Box
 
 _BAND_CELLS = 1 << 17
 

@@ -10,7 +10,7 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from saltpan._site_day import log
+from saltpan_site_day import log
 
 Cells = NDArray[np.uint32]
 Box = tuple[slice, slice]

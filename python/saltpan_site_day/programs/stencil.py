@@ -2,9 +2,9 @@
 
 from itertools import product
 
-from saltpan._site_day import reference, tiling
-from saltpan._site_day.programs.job import Job
 from saltpan.teams import Step, team
+from saltpan_site_day import reference, tiling
+from saltpan_site_day.programs.job import Job
 
 
 def run(job: Job) -> None:
