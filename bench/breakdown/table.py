@@ -100,12 +100,12 @@ def describe_job(job: str, sweeps: list[list[Turn]]) -> None:
         + ", ".join(f"{k} {sum(r[k] for r in ranks) / len(ranks):.2f}" for k in times)
     )
     if len(sweeps) > 1:
-        describe_tail(job, sweeps, last_nodes)
+        describe_tail(sweeps, last_nodes)
 
 
-def describe_tail(job: str, sweeps: list[list[Turn]], last_nodes: Counter[int]) -> None:
+def describe_tail(sweeps: list[list[Turn]], last_nodes: Counter[int]) -> None:
     calls = [(turn.ended - turn.computed) * 1000 for sweep in sweeps for turn in sweep]
-    name = "end call" if job == "stencil" else "meeting"
+    name = "meeting" if sweeps[0][0].done == sweeps[0][0].computed else "end call"
     median, slow = quantile(calls, 0.5), quantile(calls, 0.99)
     print(f"  {name}: median {median:.0f} ms, 99% {slow:.0f}, worst {max(calls):.0f}")
     excess = Counter[str]()
