@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::{iovec, off_t};
 
-use crate::syscalls::{after, any_in_view, in_view, is_seekable};
+use crate::transfer::{after, any_in_view, in_view, is_seekable};
 use crate::{bounce, loaded};
 
 /// Every read takes a file, a buffer or list, its length, and up to two more words.

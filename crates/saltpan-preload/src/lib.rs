@@ -20,6 +20,7 @@ mod fork;
 mod heap;
 mod layers;
 mod loaded;
+mod mapping;
 mod mpi;
 mod next;
 mod paths;
@@ -31,6 +32,7 @@ mod stdio;
 mod support;
 mod syscalls;
 mod timers;
+mod transfer;
 mod waits;
 mod writeback;
 

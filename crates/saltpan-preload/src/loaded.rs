@@ -317,7 +317,7 @@ pub fn redirect(wrapper_of: impl Fn(&CStr) -> Option<usize>, note: impl Fn(usize
 pub fn precede_layer(name: &CStr, wrapper: usize, note: impl FnOnce(usize)) -> Option<()> {
     // SAFETY: looking a name up has no other effect.
     let of_c_library = unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize;
-    crate::next::global(name).filter(|&it| it != of_c_library)?;
+    global(name).filter(|&it| it != of_c_library)?;
     let layer = objects().into_iter().find(|it| it.defines(name)).filter(|it| !it.is_own())?;
     let function = layer.symbol(name).filter(|&it| it != of_c_library)?;
     note(function);
@@ -356,4 +356,10 @@ pub fn replace_pointers(function: usize, replacement: usize) {
             }
         }
     }
+}
+
+/// The definition that the program itself would find.
+pub fn global(name: &CStr) -> Option<usize> {
+    // SAFETY: looking a name up has no other effect.
+    Some(unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) } as usize).filter(|&it| it != 0)
 }

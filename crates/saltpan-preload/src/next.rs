@@ -99,12 +99,6 @@ impl Next {
     }
 }
 
-/// The definition that the program itself would find.
-pub fn global(name: &CStr) -> Option<usize> {
-    // SAFETY: looking a name up has no other effect.
-    Some(unsafe { libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr()) } as usize).filter(|&it| it != 0)
-}
-
 /// Defines functions of the C library under each of their names. In the body, `$next` is the C
 /// library's own. Some are cancellation points, so a thread may unwind through them.
 macro_rules! interpose {

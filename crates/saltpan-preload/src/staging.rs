@@ -1,12 +1,12 @@
 //! Ordinary memory, for a copy of bytes that are in a view. Signal handlers may use large ones.
 
-use std::ffi::{c_char, c_int};
 use std::mem::ManuallyDrop;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use crate::support::{keeping_errno, lock, uncancelled, warn};
+use crate::mapping::{map, map_file};
+use crate::support::{keeping_errno, lock, warn};
 use crate::{client, heap, writeback};
 
 /// A multiple of what direct I/O needs.
@@ -19,9 +19,6 @@ const MIN_FILE_BYTES: usize = 2 << 20;
 /// Lesser ones that must go to a file share one of this size.
 const SHARED_FILE_BYTES: usize = 4 * MIN_FILE_BYTES;
 const CACHE_LINE_BYTES: usize = 64;
-// From linux/magic.h.
-const RAMFS_MAGIC: u32 = 0x8584_58f6;
-
 /// What they hold of the memory that the kernel cannot write out, spares included.
 static ANONYMOUS_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// Mappings that have their pages already, which makes a message ten times quicker. Nobody waits for
@@ -248,44 +245,4 @@ fn make_room(bytes: usize) -> bool {
         spares.fill_with(|| None);
     }
     fits()
-}
-
-/// The zeros of a nameless file, in `TMPDIR` or else in `/var/tmp`.
-pub fn map_file(len: usize, is_dense: bool) -> Option<*mut u8> {
-    // SAFETY: this only looks a name up.
-    let chosen = unsafe { libc::getenv(c"TMPDIR".as_ptr()) }.cast_const();
-    let mut folders = [chosen, c"/var/tmp".as_ptr()].into_iter().filter(|it| !it.is_null());
-    folders.find_map(|folder| map_file_in(folder, len, is_dense))
-}
-
-/// A folder that is in memory is of no use.
-fn map_file_in(folder: *const c_char, len: usize, is_dense: bool) -> Option<*mut u8> {
-    // SAFETY: the file is this function's own, and its mapping outlives its descriptor.
-    uncancelled(|| unsafe {
-        let file = libc::open(folder, libc::O_TMPFILE | libc::O_RDWR | libc::O_CLOEXEC, 0o600);
-        if file < 0 {
-            return None;
-        }
-        let mut system: libc::statfs = std::mem::zeroed();
-        let is_on_disk = libc::fstatfs(file, &mut system) == 0
-            && ![libc::TMPFS_MAGIC as u32, RAMFS_MAGIC].contains(&(system.f_type as u32));
-        let has_room = is_on_disk
-            && match is_dense {
-                true => libc::posix_fallocate(file, 0, len as libc::off_t) == 0,
-                false => libc::ftruncate(file, len as libc::off_t) == 0,
-            };
-        let start = has_room.then(|| map(len, file)).flatten();
-        libc::close(file);
-        start
-    })
-}
-
-/// New memory: that of a file, or with a descriptor of -1, of none.
-fn map(len: usize, file: c_int) -> Option<*mut u8> {
-    let anonymous = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
-    let flags = if file < 0 { anonymous } else { libc::MAP_SHARED };
-    let rights = libc::PROT_READ | libc::PROT_WRITE;
-    // SAFETY: the kernel picks addresses that are not in use.
-    let address = unsafe { libc::mmap(std::ptr::null_mut(), len, rights, flags, file, 0) };
-    (address != libc::MAP_FAILED).then_some(address.cast())
 }

@@ -9,8 +9,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::FILE;
 
-use crate::syscalls::{appends, in_view, is_seekable, write_whole_if};
-use crate::{bounce, loaded, next};
+use crate::syscalls::{appends, write_whole_if};
+use crate::transfer::{in_view, is_seekable};
+use crate::{bounce, loaded};
 
 type Transfer = unsafe extern "C-unwind" fn(*mut FILE, *mut c_void, isize) -> isize;
 
@@ -20,7 +21,7 @@ static WRITE: AtomicUsize = AtomicUsize::new(0);
 pub fn install() {
     let hooks = [(c"_IO_file_read", &READ, read as Transfer), (c"_IO_file_write", &WRITE, write)];
     for (name, original, hook) in hooks {
-        if let Some(address) = next::global(name) {
+        if let Some(address) = crate::loaded::global(name) {
             original.store(address, SeqCst);
             loaded::replace_pointers(address, hook as usize);
         }

@@ -3,9 +3,9 @@
 use std::ffi::{CStr, c_int};
 use std::sync::OnceLock;
 
-use super::typemap::{constructor_of_open_mpi, constructor_of_standard};
+use super::constructors::{constructor_of_open_mpi, constructor_of_standard};
+use crate::loaded;
 use crate::support::die;
-use crate::{loaded, next};
 
 pub struct Abi {
     /// Handles are `int`s or pointers. A file's is always a pointer.
@@ -98,7 +98,7 @@ fn standard() -> Option<Abi> {
 
 fn open_mpi() -> Option<Abi> {
     // A program that names one of these has the only copy that counts.
-    let object = |name: &CStr| next::global(name).or_else(|| loaded::find(name));
+    let object = |name: &CStr| loaded::global(name).or_else(|| loaded::find(name));
     Some(Abi {
         status_bytes: 24,
         proc_null: -2,

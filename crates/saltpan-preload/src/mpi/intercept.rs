@@ -174,6 +174,9 @@ impl Call {
         let status = signature.status.filter(|_| signature.has_length);
         let status = status.map(|at| Statuses::ask_for(&mut arguments, at, 1));
         let is_in_file = operation.any(Mirror::is_in_file);
+        if is_in_file {
+            crate::heap::wrap_late();
+        }
         let result = temporaries::during(is_in_file, || self.forward(&arguments));
         operation.store_message(status.filter(|_| result == 0).and_then(|it| it.message_bytes(0)));
         let is_not_started = outlives_call && result != 0 || signature.is_persistent;

@@ -14,7 +14,7 @@ use super::signature::{Buffer, Shape, Signature, User};
 use crate::spans;
 use crate::staging::Staging;
 use crate::support::die;
-use crate::syscalls::readable;
+use crate::transfer::readable;
 
 const PAGE: usize = PAGE_BYTES as usize;
 /// What the image has in place of the items of an overrun, until they are received. It only serves to

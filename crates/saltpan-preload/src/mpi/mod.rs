@@ -10,6 +10,7 @@ mod abi;
 mod arguments;
 mod binding;
 mod calls;
+mod constructors;
 mod elements;
 mod entries;
 mod intercept;

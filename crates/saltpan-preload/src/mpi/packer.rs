@@ -14,7 +14,7 @@ use super::places::{envelope, is_derived, read_contents};
 use super::typemap::Typemap;
 use crate::spans;
 use crate::support::die;
-use crate::syscalls::readable;
+use crate::transfer::readable;
 
 #[derive(Clone)]
 pub enum Packer {

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use saltpan_proto::PAGE_BYTES;
 
 use crate::support::keeping_errno;
-use crate::{client, heap, staging};
+use crate::{client, mapping};
 
 /// The address and size of each, or zeros. With more alive than this, the next stay on the heap.
 static ALL: [[AtomicUsize; 2]; 64] = [const { [AtomicUsize::new(0), AtomicUsize::new(0)] }; _];
@@ -22,10 +22,8 @@ thread_local! {
 }
 
 /// Makes a call to MPI, whose large allocations go to files if its message `is_in_file`.
+/// The heap's wrappers must then be in place.
 pub(super) fn during<T>(is_in_file: bool, call: impl FnOnce() -> T) -> T {
-    if is_in_file {
-        heap::wrap_late();
-    }
     let before = IS_IN_LARGE_CALL.replace(is_in_file);
     let result = call();
     IS_IN_LARGE_CALL.set(before);
@@ -35,7 +33,7 @@ pub(super) fn during<T>(is_in_file: bool, call: impl FnOnce() -> T) -> T {
 /// Zeros that start on a page, if this allocation is one that goes to a file.
 pub fn allocate(bytes: usize) -> Option<*mut c_void> {
     (IS_IN_LARGE_CALL.get() && bytes >= client::staging_bytes() / 2).then_some(())?;
-    let start = keeping_errno(|| staging::map_file(bytes, true))?.cast::<c_void>();
+    let start = keeping_errno(|| mapping::map_file(bytes, true))?.cast::<c_void>();
     let claim =
         |[at, _]: &&[AtomicUsize; 2]| at.compare_exchange(0, start.addr(), SeqCst, SeqCst).is_ok();
     let Some([_, size]) = ALL.iter().find(claim) else {

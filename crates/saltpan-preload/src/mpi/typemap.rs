@@ -1,54 +1,18 @@
 //! Where a datatype has its bytes, as plain data that needs no handle.
 //!
-//! It is read from the type's constructors, which are known here by the numbers that MPICH's ABI gives them.
+//! It is read from the type's constructors.
 
 use std::collections::BTreeMap;
 use std::ffi::c_int;
 use std::sync::Arc;
 
 use super::abi::abi;
+use super::constructors::{
+    CONTIGUOUS, DARRAY, DUP, HINDEXED, HINDEXED_BLOCK, HINDEXED_INTEGER, HVECTOR, HVECTOR_INTEGER,
+    INDEXED, INDEXED_BLOCK, RESIZED, STRUCT, STRUCT_INTEGER, SUBARRAY, VECTOR,
+};
 use super::library::Datatype;
 use super::places::{constructor, read_contents};
-
-const DUP: c_int = 2;
-const CONTIGUOUS: c_int = 3;
-const VECTOR: c_int = 4;
-const HVECTOR_INTEGER: c_int = 5;
-const HVECTOR: c_int = 6;
-const INDEXED: c_int = 7;
-const HINDEXED_INTEGER: c_int = 8;
-const HINDEXED: c_int = 9;
-const INDEXED_BLOCK: c_int = 10;
-const STRUCT_INTEGER: c_int = 11;
-const STRUCT: c_int = 12;
-const SUBARRAY: c_int = 13;
-const DARRAY: c_int = 14;
-const RESIZED: c_int = 18;
-const HINDEXED_BLOCK: c_int = 19;
-
-/// Open MPI has the same list, and counts from 0.
-pub fn constructor_of_open_mpi(kind: c_int) -> c_int {
-    kind + 1
-}
-
-/// The standard's list starts at 101, and lacks those that take Fortran's integers for addresses.
-pub fn constructor_of_standard(kind: c_int) -> c_int {
-    match kind {
-        102 => DUP,
-        103 => CONTIGUOUS,
-        104 => VECTOR,
-        105 => HVECTOR,
-        106 => INDEXED,
-        107 => HINDEXED,
-        108 => INDEXED_BLOCK,
-        109 => HINDEXED_BLOCK,
-        110 => STRUCT,
-        111 => SUBARRAY,
-        112 => DARRAY,
-        116 => RESIZED,
-        _ => 0,
-    }
-}
 
 pub struct Typemap {
     /// The bytes of data in one item.
