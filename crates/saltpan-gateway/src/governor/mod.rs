@@ -71,6 +71,7 @@ impl Governor {
             used: host.metrics().counter("memory_used_bytes"),
             peak: host.metrics().counter("memory_peak_bytes"),
             cached: host.metrics().counter("cache_bytes"),
+            capacity: host.metrics().counter("cache_capacity_bytes"),
             claims: Claims::new(config.memory_bytes, gauge.is_enforced()),
             is_woken: Arc::default(),
             gauge,
@@ -136,6 +137,7 @@ struct ControlLoop {
     used: Counter,
     peak: Counter,
     cached: Counter,
+    capacity: Counter,
 }
 
 impl Drop for ControlLoop {
@@ -202,6 +204,7 @@ impl ControlLoop {
         self.used.set(usage.used_bytes);
         self.peak.set(self.peak.get().max(usage.used_bytes));
         self.cached.set(usage.cache_bytes);
+        self.capacity.set(capacity_bytes);
         Ok(if more_to_free {
             Duration::ZERO
         } else if claims_wait || counted.iter().any(|&(it, ticket)| !it.is_granted(ticket)) {

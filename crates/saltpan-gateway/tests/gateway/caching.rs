@@ -15,6 +15,9 @@ fn sweeps_keep_a_fixed_part_and_waste_no_prefetch() {
     let blocks = 2 * CACHE_BLOCKS;
     let array = pool.connect(0).filled("a", blocks);
     let mut program = pool.connect(0);
+    // Two blocks are kept free for this connection, and for half a second one more for the writer's.
+    let is_whole = || pool.counter(0, "cache_capacity_bytes") == (CACHE_BLOCKS - 2) * MIB;
+    wait_until("the cache to have its size", is_whole);
     let range = program.read(array, SWEEPS as u32);
     program.sweep(range, blocks, 1);
     let first = program.flash_blocks();
