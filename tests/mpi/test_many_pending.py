@@ -11,6 +11,7 @@ _PROGRAM = r"""
 #include <assert.h>
 #include <mpi.h>
 #include <saltpan.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 int main(int argc, char **argv) {
@@ -26,7 +27,7 @@ int main(int argc, char **argv) {
         MPI_Irecv((char *)x + i * n, n, MPI_BYTE, 0, i, MPI_COMM_WORLD, &requests[i]);
     for (int i = 0; i < rows; i++) MPI_Send(row, n, MPI_BYTE, 0, i, MPI_COMM_WORLD);
     for (int i = 0; i < rows; i++) MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
-    assert(!saltpan_end(txn));
+    if (saltpan_end(txn)) return fputs(saltpan_last_error(), stderr), 1;
     return MPI_Finalize();
 }
 """
