@@ -72,3 +72,10 @@ charges in advance for each core, and one transfer buffer that is still in use t
 
 A program now says which part of its want is for views, and only that is kept. An array of 148 MiB spilled in 9 runs of 12 before; one of 155 MiB now fits in 40 of 40, and is a second case of the test.
 Lowering the want at once would also have done, at the cost of two messages for every copy call.
+
+## A map with 28 entries for eight writers
+
+`test_the_map_has_an_entry_for_each_writer_however_much_it_writes` once found 28 entries, where it allows 16 and nearly always finds 8. The load was about 130, and the test took its usual 2.8 s.
+The node keeps stores in the order sent, and a change of holders does not end a series, so some pager probably sent its blocks out of order. No value was seen to be wrong.
+
+It did not recur in 97 runs: plain, on three cores, with nodes or programs frozen for up to 0.6 s, with the governor at idle priority, on nodes of 100 to 160 MiB, with blocks filled backwards, or with a large allocation halfway. The test is unchanged.
