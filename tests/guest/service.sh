@@ -52,6 +52,9 @@ has_restarted() { [ "$(systemctl show --value --property NRestarts saltpan)" = 1
 systemctl kill --signal KILL saltpan
 eventually has_restarted
 eventually saltpan resume
+# No other node can vouch for this one's disk, so the restart was forced.
+eventually saltpan doubts accept
 eventually saltpan ping
+python programs.py check_corner
 systemctl stop saltpan
 [ "$(systemctl show --value --property Result saltpan)" = success ]
