@@ -12,6 +12,8 @@ from collections import defaultdict
 from types import CodeType
 from typing import Any
 
+from saltpan._sealed import seal
+
 _INDEXING = ("BINARY_SUBSCR", "BINARY_SLICE", "BINARY_OP")
 _STORING = ("STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR", "DELETE_SUBSCR")
 _LOOKING_UP = ("LOAD_METHOD", "LOAD_ATTR")
@@ -22,7 +24,7 @@ _IN_PLACE_METHODS = (
 )
 """Not `partition`, with which strings are split."""
 _TAKING_METHODS = ("pop", "popitem", "setdefault")
-"""They also give a value, so they count only right behind the index: not in `.split().pop()`."""
+"""They also give a value, so they count only behind indexes and `get`: not in `.split().pop()`."""
 _LOST = (
     "indexing a saltpan array gives a copy, so this change would be lost; assign with one "
     "index, as in `array[0, 1] = 5`, or change a view: `with array.update() as x`"
@@ -42,8 +44,7 @@ class ReadOnlyRows:
         return len(self._array)
 
     def __getitem__(self, position: int) -> Any:
-        row = self._array[position, ...]
-        row.flags.writeable = False
+        row = seal(self._array[position, ...])
         return row if row.ndim else row[()]
 
 
@@ -59,20 +60,26 @@ def check_copy_is_kept(problem: str = _LOST, *, is_call: bool = False) -> None:
 def _changed_copies(code: CodeType, givers: tuple[str, ...]) -> frozenset[int]:
     """The offsets of the instructions of these names whose result is only to be changed."""
     indexes: list[tuple[int, tuple[int, ...], tuple[int, ...]]] = []
-    target_ends, found, follows_one = defaultdict(list), set(), False
+    target_ends, found = defaultdict(list), set()
+    chains: dict[tuple[int, ...], list[int]] = defaultdict(list)  # The givers in `x[a][b]`.
+    last: tuple[int, ...] = ()
     for each in dis.get_instructions(code):
         span = [number for number in each.positions or () if number is not None]
         if len(span) < 4 or each.opname == "EXTENDED_ARG":
             continue
         start, end = (*span[::2],), (*span[1::2],)
         method = each.argval if each.opname in _LOOKING_UP else None
-        if each.opname in givers:
+        is_operator = each.opname == "BINARY_OP" and each.argrepr != "[]"
+        if each.opname in givers and not is_operator:
             indexes.append((each.offset, start, end))
+            chains[start].append(each.offset)
         elif each.opname in _STORING or method in _IN_PLACE_METHODS:
             target_ends[start].append(end)
-        elif follows_one and method in _TAKING_METHODS:
-            found.add(indexes[-1][0])
-        follows_one = each.opname in givers
+        elif method in _TAKING_METHODS:
+            found.update(chains[last])
+        elif is_operator or method not in (None, "get"):
+            chains.pop(start if is_operator else last, None)
+        last = start
     found |= {at for at, start, end in indexes if any(it > end for it in target_ends[start])}
     return frozenset(each for at in found for each in _with_caches(code, at))
 

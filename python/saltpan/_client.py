@@ -3,7 +3,7 @@
 import json
 import os
 
-from saltpan import _forecast, _mpi, _native, _pickling
+from saltpan import _forecast, _mpi, _native, _pickling, _sealed
 from saltpan._failover import Route, note_route
 from saltpan.errors import Unavailable
 
@@ -23,6 +23,7 @@ class Client:
         self._route = Route(self.id, dir, node)
         _forecast.install()
         _pickling.install()
+        _sealed.watch_at()
         _mpi.look_up_again()
 
     @property

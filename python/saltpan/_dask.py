@@ -7,11 +7,13 @@ import socket
 import sys
 import threading
 import time
+import traceback
 import weakref
 from collections.abc import Callable, Container, Sequence
 from concurrent.futures import ThreadPoolExecutor, wait
 from typing import Any, TypeVar
 
+from saltpan import _native
 from saltpan.errors import Unavailable
 
 Begun = TypeVar("Begun")
@@ -24,8 +26,13 @@ _HANDLERS: weakref.WeakKeyDictionary[Any, set[str]] = weakref.WeakKeyDictionary(
 """Those that each worker has given its scheduler."""
 _SCHEDULER_IDS: weakref.WeakKeyDictionary[Any, str] = weakref.WeakKeyDictionary()
 _GIVEN_UP = "this Dask worker has lost its scheduler, so its task has written no more"
+_MARK = "DASK_CLIENT_NAME", "worker-saltpan"
+"""In the environment of a worker's programs. Dask then names their clients like a worker's."""
+_NANNYS_CHILD = "Dask Worker process (from Nanny)"
 _starters: weakref.WeakKeyDictionary[threading.Thread, Any] = weakref.WeakKeyDictionary()
 """The worker whose task started each thread."""
+_out_of_band: weakref.WeakSet[threading.Thread] = weakref.WeakSet()
+"""The threads that functions of `Client.run` have started."""
 _forking = threading.local()
 """Its `worker` was responsible for this thread when it last forked."""
 
@@ -92,6 +99,29 @@ def may_be_in_an_actor() -> bool:
     if worker is None or not worker.state.actors:
         return False
     return worker.active_threads.get(threading.get_ident()) not in worker.state.tasks
+
+
+def is_in_a_workers_program() -> bool:
+    """Whether a task may have started this process, and its user has not allowed repeats."""
+    is_marked = os.environ.get(_MARK[0]) == _MARK[1] and not has_a_worker()
+    return _native.may_be_repeated_by_dask() or (
+        is_marked and os.environ.get("SALTPAN_ALLOW_REPEATS") != "1"
+    )
+
+
+def is_out_of_band() -> bool:
+    """Whether this is a function of `Client.run` or `run_on_scheduler`, or its thread."""
+    with contextlib.suppress(TypeError):  # A subclass may have no hash.
+        if threading.current_thread() in _out_of_band:
+            return True
+    with contextlib.suppress(AttributeError, KeyError, RuntimeError):
+        distributed, own = sys.modules["distributed"], sys.modules["asyncio"].current_task()
+        code = distributed.worker.run.__code__
+        return any(frame.f_code is code for frame, _ in traceback.walk_stack(None)) or any(
+            own in worker._ongoing_background_tasks._ongoing_tasks  # With `wait=False`.
+            for worker in list(distributed.Worker._instances)
+        )
+    return False
 
 
 def may_be_in_a_subtask() -> bool:
@@ -324,6 +354,8 @@ def _follow_threads() -> None:
             if starter := current_worker() or _starters.get(threading.current_thread()):
                 _starters[thread] = starter
                 _pass_on_task_key(thread)
+            if is_out_of_band():
+                _out_of_band.add(thread)
         usual(thread)
 
     threading.Thread.start = start  # type: ignore[method-assign, assignment]
@@ -343,9 +375,30 @@ def _pass_on_task_key(thread: threading.Thread) -> None:
 
 
 def follow_threads() -> None:
-    """Note which threads tasks start. In the client's own process, nothing else tells."""
+    """Note which threads and programs tasks start. Often nothing else tells."""
     if "distributed" in sys.modules:
         _follow_threads()
+    is_a_workers = _is_only_a_worker() or _native.may_be_repeated_by_dask()
+    if is_a_workers and os.environ.get(_MARK[0]) != _MARK[1]:
+        os.environ[_MARK[0]] = _MARK[1]
+        with contextlib.suppress(AttributeError, KeyError):  # It has read the environment already.
+            sys.modules["dask"].config.set({"client-name": _MARK[1]})
+
+
+def _is_only_a_worker() -> bool:
+    """Whether this process has a worker, or is about to, and is not the user's own program."""
+    with contextlib.suppress(AttributeError, KeyError):
+        if sys.modules["multiprocessing"].current_process().name == _NANNYS_CHILD:
+            return True
+        distributed, main = sys.modules["distributed"], threading.main_thread().ident
+        clients = list(distributed.Client._instances)
+        return (
+            any(each.thread_id == main for each in list(distributed.Worker._instances))
+            and has_a_worker()
+            and not distributed.Scheduler._instances
+            and all(each.id.startswith("Client-worker-") for each in clients)
+        )
+    return False
 
 
 def is_in_a_scheduler() -> bool:

@@ -7,7 +7,6 @@ import contextlib
 import functools
 import math
 import mmap
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -22,20 +21,12 @@ _LONGEST_RUN_BYTES = 64 << 10
 
 @functools.cache
 def install() -> None:
-    """Watch `x[index]`, `x[index] = values`, and `np.add.at` with its relatives."""
-    _native.watch_subscripts(_announce)
-    for ufunc in {each for each in vars(np).values() if isinstance(each, np.ufunc)}:
-        with contextlib.suppress(TypeError):  # Before NumPy 2.2.
-            vars(ufunc)["at"] = functools.wraps(ufunc.at)(functools.partial(_at, ufunc.at))
+    """Watch `x[index]` and `x[index] = values`."""
+    _native.watch_subscripts(announce)
 
 
-def _at(at: Callable[..., None], array: Any, index: Any, /, *operands: Any) -> None:
-    if isinstance(array, np.ndarray):
-        _announce(array, index)
-    return at(array, index, *operands)
-
-
-def _announce(array: NDArray[Any], index: Any) -> None:
+def announce(array: NDArray[Any], index: Any) -> None:
+    """Tell the pager of an index's points, if the array is a view and they are scattered."""
     indices = list(index) if type(index) is tuple else [index]
     if not any(type(each) is np.ndarray and each.size >= _LEAST_POINTS for each in indices):
         return

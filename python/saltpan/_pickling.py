@@ -5,26 +5,35 @@ fills it would fill only that copy, and the transaction would commit without its
 """
 
 import functools
+import importlib
+import sys
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from saltpan import _native
+from saltpan._sealed import Marks, owners, seal
+
+_RECEIVED = Marks()
 
 
 def is_in_a_write_view(array: NDArray[Any]) -> bool:
     """Whether its bytes are those of a view that takes stores now."""
-    owner: Any = array
-    while owner is not None and not isinstance(owner, _native.View):
-        owner = owner.obj if isinstance(owner, memoryview) else _base_of(owner)
-    return owner is not None and owner.is_writable
+    return any(isinstance(each, _native.View) and each.is_writable for each in owners(array))
 
 
-def _base_of(owner: object) -> object:
-    """`as_strided` puts an object of its own between two arrays."""
-    is_numpys = isinstance(owner, np.ndarray) or type(owner).__module__.startswith("numpy.")
-    return getattr(owner, "base", None) if is_numpys else None
+def receive(copy: NDArray[Any]) -> NDArray[Any]:
+    """Pickles of write views name this function. The copy stays sealed if it is passed on."""
+    install()
+    have_dask_pickle_views()
+    _RECEIVED.add(seal(copy))
+    return copy
+
+
+def _must_arrive_sealed(array: NDArray[Any]) -> bool:
+    return is_in_a_write_view(array) or array in _RECEIVED
 
 
 class _Reduced:
@@ -45,9 +54,24 @@ def install() -> None:
     @functools.wraps(usual)
     def reduce(array: NDArray[Any], protocol: int, /) -> Any:
         reduction = usual(array, protocol)
-        if not is_in_a_write_view(array):
-            return reduction
-        # It is loaded by `setflags(asanyarray(copy), False)`, so the worker needs no saltpan.
-        return np.asanyarray, (_Reduced(reduction),), False, None, None, np.ndarray.setflags
+        return (receive, (_Reduced(reduction),)) if _must_arrive_sealed(array) else reduction
 
     _native.set_array_method("__reduce_ex__", reduce)
+
+
+def have_dask_pickle_views() -> None:
+    """`scatter` has a serializer of its own for arrays. If that declines, Dask pickles them."""
+    if hasattr(sys.modules.get("distributed"), "Client"):  # It may be half imported.
+        _wrap_dasks_serializers()
+
+
+@functools.cache
+def _wrap_dasks_serializers() -> None:
+    def serialize(usual: Callable[..., Any], array: NDArray[Any], context: Any = None) -> Any:
+        if _must_arrive_sealed(array):
+            raise NotImplementedError
+        return usual(array, context)
+
+    serializers = importlib.import_module("distributed.protocol.numpy").dask_serialize
+    for kind in (np.ndarray, np.ma.MaskedArray):
+        serializers.register(kind, functools.partial(serialize, serializers.dispatch(kind)))

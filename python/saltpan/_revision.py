@@ -175,7 +175,9 @@ class Revision:
         if self.is_carried or not all(map(_is_hidden, self._edited_names(cuts))):
             begun = self._carrier._begun if self._carrier else None
             id = begun[0] if begun else None
-            once = at_most_once(self._pool, id, is_anonymous=self.is_anonymous)
+            once = at_most_once(
+                self._pool, id, is_anonymous=self.is_anonymous, has_labels=not self.is_anonymous
+            )
             guard = contextlib.nullcontext() if self.is_repeat_harmless else once
             with self._gate(), guard:
                 unless_given_up(self._pool, send, may_repeat=not self.is_carried)

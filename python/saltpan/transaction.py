@@ -21,6 +21,7 @@ from saltpan._dask import check_not_given_up, without_holding_a_thread
 from saltpan._failover import watch_views
 from saltpan._indexing import Axis, Index
 from saltpan._keys import Key
+from saltpan._pickling import have_dask_pickle_views
 from saltpan._points import Offsets, Points
 from saltpan._reruns import at_most_once
 from saltpan._worker_tokens import worker_condition
@@ -224,6 +225,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         try:
             opened = self._begin()
             watch_views(opened)
+            have_dask_pickle_views()
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
             return cast(Views_co, arrays[0] if self._single else arrays)
         except BaseException:

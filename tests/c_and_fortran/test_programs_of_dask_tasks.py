@@ -3,6 +3,7 @@
 import subprocess
 
 import distributed
+import pytest
 
 from standins import COMMAND
 
@@ -21,6 +22,12 @@ int main(void) {
 _NOT_REPEATABLE = 13
 
 
+def build(folder):
+    (folder / "job.c").write_text(_PROGRAM)
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    subprocess.run(["cc", "job.c", *flags, "-o", "job"], cwd=folder, check=True)
+
+
 def test_a_tasks_program_is_refused_its_append(stand_ins, pool, public_dir):
     """LBL2."""
 
@@ -28,11 +35,18 @@ def test_a_tasks_program_is_refused_its_append(stand_ins, pool, public_dir):
         return subprocess.run([public_dir / "job"], env=environment | variables).returncode
 
     array, environment = pool.create("a", 0, "u1"), stand_ins.env
-    (public_dir / "job.c").write_text(_PROGRAM)
-    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
-    subprocess.run(["cc", "job.c", *flags, "-o", "job"], cwd=public_dir, check=True)
+    build(public_dir)
     with distributed.Client(n_workers=1, dashboard_address=":0") as client:
         assert client.submit(run).result(120) == _NOT_REPEATABLE
         assert client.submit(run, SALTPAN_ALLOW_REPEATS="1").result(120) == 0
         assert run() == 0
     assert len(array) == 2
+
+
+@pytest.mark.open_bug("DAT34")
+def test_a_program_with_a_workers_mark_is_refused_its_append(stand_ins, pool, public_dir):
+    """It has the environment of a task's child, but no longer descends from the worker."""
+    pool.create("a", 0, "u1")
+    build(public_dir)
+    environment = stand_ins.env | {"DASK_CLIENT_NAME": "worker-saltpan"}
+    assert subprocess.run([public_dir / "job"], env=environment).returncode == _NOT_REPEATABLE

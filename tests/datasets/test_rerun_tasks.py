@@ -6,6 +6,7 @@ import os
 import pickle
 import subprocess
 import sys
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from uuid import uuid4
 
@@ -101,6 +102,17 @@ def in_an_actor(method):
     return call
 
 
+def append_in_a_thread(dir, **how):
+    ThreadPoolExecutor(1).submit(connect_and_append, dir, **how).result()
+
+
+def out_of_band(method, function=connect_and_append):
+    def call(pool, **how):
+        getattr(distributed.get_client(), method)(function, pool._dir, **how)
+
+    return call
+
+
 def dataset(pool, **how):
     write_dataset(ONE, "d", append_dim="t", pool=pool, **how)
 
@@ -136,6 +148,9 @@ BY_OTHERS = {
     "batch by its id": by_the_batchs_id,
     "program": in_a_program,
     "forked child": in_a_fork,
+    "run": out_of_band("run"),  # DAT25
+    "thread of a run": out_of_band("run", append_in_a_thread),
+    "run on the scheduler": out_of_band("run_on_scheduler"),
     "actor": in_an_actor("append"),
     "actor's coroutine": in_an_actor("append_in_the_loop"),
 }
@@ -265,6 +280,45 @@ def test_a_retry_goes_on_behind_the_keys_that_it_has_committed(pool, client, tmp
     assert total(pool) == 3
 
 
+@pytest.mark.parametrize("is_delayed", [False, True], ids=["at once", "delayed"])
+def test_a_retry_goes_on_behind_the_labels_that_it_has_committed(
+    pool, client, tmp_path, is_delayed
+):
+    """DAT21."""
+
+    def task():
+        for label in (1, 2, 3):
+            with contextlib.suppress(saltpan.NotRepeatable):
+                row = ONE.assign_coords(t=[label]).chunk()
+                dask.compute(
+                    write_dataset(row, "e", append_dim="t", compute=not is_delayed, pool=pool)
+                )
+            fail_once(tmp_path / "ran")
+
+    write_dataset(ONE.assign_coords(t=[0]), "e", pool=pool)
+    client.submit(task, retries=1).result(120)
+    assert pool.open("e/t")[:].tolist() == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("kinds", ["next", "plain plain", "same plain", "plain next"])
+def test_a_retry_cannot_skip_what_may_be_new_as_if_it_were_stored(pool, client, tmp_path, kinds):
+    """DAT21. The next label is computed from those that are stored."""
+
+    def task():
+        for kind in kinds.split():
+            row = ONE.assign_coords(t=[1 if kind == "same" else len(pool.open("e/t"))])
+            with contextlib.suppress(saltpan.NotRepeatable):
+                append(pool) if kind == "plain" else write_dataset(
+                    row, "e", append_dim="t", pool=pool
+                )
+            fail_once(tmp_path / "ran")
+
+    write_dataset(ONE.assign_coords(t=[0]), "e", pool=pool)
+    with pytest.raises(ValueError, match="Dask has run this task again"):
+        client.submit(task, retries=1).result(120)
+    assert total(pool) + pool.open("e/v")[1:].sum() == 1
+
+
 def test_a_subtask_appends_labels_once_without_a_key(pool, client, tmp_path):
     def task():
         in_a_subtask(write_dataset, ONE.assign_coords(t=[1]), "e", append_dim="t", pool=pool)
@@ -302,6 +356,48 @@ def test_a_key_is_needed_although_the_worker_has_never_imported_saltpan(stand_in
     with two_workers(stand_ins, threads=2) as client:
         assert "give it a `key=`" in str(client.submit(task).result(120))
     assert len(array) == 0
+
+
+@pytest.mark.parametrize("place", ["detached", "child's subtask", "saltpan's child's subtask"])
+def test_a_key_is_needed_wherever_a_workers_environment_goes(stand_ins, pool, place):
+    """DAT25."""
+    code = "import saltpan\nwith saltpan.connect().open('log').append(1) as x: x[:] = 1"
+
+    def task():
+        is_the_childs = place.startswith("saltpan's")
+        if not is_the_childs:
+            __import__("saltpan")
+        client = f"distributed.Client({distributed.get_worker().scheduler.address!r})"
+        imports = "import distributed" + ", saltpan" * is_the_childs
+        submit = f"{imports}\n{client}.submit(exec, {code!r}, {{}}).result()"
+        command = [sys.executable, "-c", submit]
+        if place == "detached":  # It starts once its parent has gone.
+            script = '(while kill -0 $$ 2>/dev/null; do sleep 0.1; done; exec "$@") &'
+            command = ["sh", "-c", script, "sh", sys.executable, "-c", code]
+        with tempfile.TemporaryFile() as log:  # The pipe ends when the last process does.
+            child = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+            child.wait(), child.communicate(), log.seek(0)
+            return log.read().decode()
+
+    array = pool.create("log", 0)
+    with two_workers(stand_ins, threads=2) as client:
+        assert "give it a `key=`" in client.submit(task).result(120)
+        assert len(array) == 0
+        client.submit(exec, code, {}).result(120)
+        subprocess.run([sys.executable, "-c", code.replace("()", f"({pool._dir!r})")], check=True)
+    assert len(array) == 2
+
+
+def test_a_run_that_is_not_waited_for_needs_a_key(pool, client, tmp_path):
+    async def run(dir):
+        try:
+            connect_and_append(dir)
+        except saltpan.NotRepeatable:
+            (tmp_path / "refused").touch()
+
+    client.run(run, pool._dir, wait=False)
+    wait_until(lambda: (tmp_path / "refused").exists() or total(pool), "the run to end")
+    assert total(pool) == 0
 
 
 def test_a_workers_program_may_be_allowed_to_repeat(pool, client, monkeypatch):

@@ -11,6 +11,9 @@ ATTRS = {"h": ["made"], "d": {"k": [1]}, "v": np.zeros(2), "text": "a b"}
     [
         "attrs['h'].append('x')",
         "attrs['h'].pop()",
+        "attrs['d']['k'].pop()",
+        "attrs['d'].get('k').pop()",
+        "attrs.get('d')['k'].pop()",
         "attrs['h'][0] = 'x'",
         "attrs['d']['k'].extend([2])",
         "attrs['d'].update(k=2)",
@@ -34,7 +37,19 @@ def test_attributes_are_read_and_assigned_as_in_a_dict(pool):
     history.append(attrs["h"][0].split("a").pop())
     attrs["h"] = history
     dict(attrs).pop("h")
+    assert attrs["d"]["k"].copy().pop() == (attrs["d"]["k"] + [1]).pop() == 1
+    assert attrs.get("h").copy().pop() == attrs["h"][0].split("a")[1:].pop()
     assert pool.open("a").attrs["h"] == ["made", "added", "de"]
+
+
+def test_add_at_is_refused_only_for_the_rows_of_a_loop(pool):
+    for row in pool.create("a", (1, 2)):
+        with pytest.raises(ValueError, match="read-only"):
+            np.add.at(row[1:], [0], 1)
+    (unrelated := np.zeros(1)).flags.writeable = False
+    np.ufunc.at(np.add, unrelated, [0], 1)
+    np.add.at(unrelated, [0], 1)
+    assert unrelated == 2
 
 
 class Rows:

@@ -1,6 +1,7 @@
 """A worker that fills its copy of a write view raises, and one that reads it gets its values."""
 
 import copy
+import ctypes
 import multiprocessing
 import pickle
 import subprocess
@@ -45,7 +46,13 @@ def by_dask(function, calls):
         return [client.submit(function, *each).result() for each in calls]
 
 
-WAYS = {"joblib": by_joblib, "dask": by_dask}
+def by_scatter(function, calls):
+    with cluster() as client:
+        sent = [(client.scatter(first, hash=False), *others) for first, *others in calls]
+        return [client.submit(function, *each).result() for each in sent]
+
+
+WAYS = {"joblib": by_joblib, "dask": by_dask, "scatter": by_scatter}
 WAYS |= {f"pool, {it}": by_a_pool(it) for it in ("fork", "spawn")}
 WAYS |= {f"executor, {it}": by_an_executor(it) for it in ("fork", "spawn")}
 
@@ -61,6 +68,32 @@ def test_workers_read_a_write_view_and_cannot_fill_it(pool, way):
         with pytest.raises(ValueError, match="read-only"), array.update() as y:
             WAYS[way](FILL, [(row, 1) for row in y])
         assert (array[:] == 2).all()
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_workers_cannot_add_at_points_of_a_write_view(pool, way):
+    """DAT24."""
+    with pytest.raises(ValueError, match="read-only"), pool.create("out", (2, 2)).write() as y:
+        WAYS[way](np.add.at, [(row, [0, 1, 1], 1) for row in y])
+
+
+def test_a_worker_that_has_not_imported_saltpan_cannot_add_at_points_either(pool):
+    """DAT24."""
+    code = "import numpy, pickle, sys; y = pickle.load(sys.stdin.buffer); numpy.add.at(y[1], 0, 1)"
+    with pool.create("out", (2, 2)).write() as y:
+        done = subprocess.run(
+            [sys.executable, "-c", code], input=pickle.dumps(y), capture_output=True
+        )
+    assert b"ValueError: output array is read-only" in done.stderr
+
+
+def test_an_array_over_a_ctypes_pointer_is_pickled_as_usual(pool):
+    """DAT22."""
+    pointer = ctypes.cast((ctypes.c_double * 2)(1, 2), ctypes.POINTER(ctypes.c_double))
+    with pool.create("out", 2).write():
+        sent = pickle.loads(pickle.dumps(np.ctypeslib.as_array(pointer, (2,))))
+    assert sent.flags.writeable
+    assert sent.tolist() == [1, 2]
 
 
 def test_dask_stores_into_a_write_view_only_with_threads(pool):
@@ -99,7 +132,5 @@ def test_only_the_bytes_of_an_open_write_view_arrive_read_only(pool, protocol):
         assert all(map(is_writable_once_sent, (y.copy(), y + 1, copy.deepcopy(y), np.ones(3))))
         row, sent = y[0], pickle.dumps(y, protocol)
     assert is_writable_once_sent(row)
-    code = (
-        "import pickle, sys; print(pickle.load(sys.stdin.buffer).sum(), 'saltpan' in sys.modules)"
-    )
-    assert subprocess.check_output([sys.executable, "-c", code], input=sent) == b"18.0 False\n"
+    code = "import pickle, sys; print(pickle.load(sys.stdin.buffer).sum())"
+    assert subprocess.check_output([sys.executable, "-c", code], input=sent) == b"18.0\n"

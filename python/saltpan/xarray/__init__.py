@@ -168,7 +168,7 @@ def write_dataset(
                     "`key=` that names them, or `allow_repeats=True`"
                 )
             if is_checked:  # A task that is run again may make one with other labels.
-                with at_most_once(connection, None):
+                with at_most_once(connection, None, has_labels=True):
                     pass
             inputs = _computation.Inputs(it.data for it in given.variables.values() if it.chunks)
             return turn.delay(partial(append_once, turn, planned.ends(), inputs))

@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from saltpan import _dataset, _keys, _locks, _staging
+from saltpan import _dataset, _keys, _locks, _reruns, _staging
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import NotRepeatable
@@ -29,6 +29,7 @@ def check_labels(dataset: str, index: _dataset.Variable, given: Source) -> bool:
     for (rows,) in slabs(index.shape[:1], raw.itemsize, _COMPARED_BYTES):
         stored = _comparable(index.read((rows, *map(slice, index.shape[1:]))))
         if (repeats := np.isin(raw, stored)).any():
+            _reruns.note_stored_labels()
             raise NotRepeatable(
                 f"{dataset!r} has {index.path} = {labels[repeats][0]} already, so nothing was "
                 "appended; leave out the rows that are stored, overwrite them with `region=`, or "
