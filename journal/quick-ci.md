@@ -61,10 +61,19 @@ The tests that time a neighbour's commits still run alone.
 
 ## The first whole run
 
-It began at `e4d9e49f`, from a fresh clone, with 28 workers in one session. Others took about a third of the cores. The builds took 4:50, and the queue 16:07 for 6,451 tests, with 26,100 s and 14,600 CPU seconds.
-The Rust tests got almost no idle core until it ended. **So the twenty minutes are not yet shown.** On a quiet machine we expect three minutes of builds, eleven of the queue and four of the timed tests.
+It began at `e4d9e49f`, from a fresh clone, with 28 workers in one session. Others took about a third of the cores.
 
-Five tests failed. Three showed documents or scripts that had fallen behind the product. The other two were stalls of 3 s:
+| Phase | Minutes |
+|---|--:|
+| Packages and builds, until the queue began | 4:50 |
+| The queue: 6,451 tests, 26,100 s, 14,600 CPU seconds. The lowest versions took a minute beside it. | 16:07 |
+| The rest of the Rust tests, which had found few idle cores | 6:26 |
+| The timed tests | 2:15 |
+| All | 29:40 |
+
+**So the twenty minutes are not yet shown.** On a quiet machine we expect three minutes of builds, eleven to thirteen for the queue with the Rust tests beside it, and two or three for the timed tests. No whole run was made on two cores.
+
+Seven tests failed. Five had fallen behind the product, or showed documents that had. The other two were stalls of 3 s:
 
 - In the history with walks down columns, four begins timed out at one moment, with no fault to blame. Its eight nodes and all its clients had 0.7 of a core together. That led to the find about sessions.
 - In `test_pending_messages_may_exceed_memory[control]`, node 0 fell silent and lost its lease, so the commit was refused. We had just raised the weight of the run's session by hand, and with it that of its compilers.
