@@ -309,3 +309,18 @@ def test_a_template_of_integers_reads_as_it_does_in_zarr(pool, tmp_path, mark):
     assert pool.open("d/v").fill_value == mark.get("_FillValue", 0)
     np.testing.assert_array_equal(found.v, [np.nan if mark else 0] * 2)
     np.testing.assert_array_equal(found.v, xr.open_zarr(tmp_path / "d.zarr").v)
+
+
+@pytest.mark.parametrize("labels", [[0.2, 0.3], [0.3]])
+def test_a_repeat_is_known_in_an_index_of_a_narrower_type(pool, labels):
+    """DAT32."""
+
+    def rows(times):
+        return xr.Dataset({"v": ("time", np.ones(len(times)))}, {"time": times})
+
+    write_dataset(rows([0.0, 0.1]), "run", pool=pool, encoding={"time": {"dtype": "f4"}})
+    write_dataset(rows(labels), "run", pool=pool, append_dim="time")
+    with pytest.raises(saltpan.NotRepeatable):
+        write_dataset(rows(labels), "run", pool=pool, append_dim="time")
+    with pytest.raises(ValueError, match="these labels apart"):
+        write_dataset(rows([0.300000001]), "run", pool=pool, append_dim="time")

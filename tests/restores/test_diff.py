@@ -1,12 +1,15 @@
 """`saltpan diff`."""
 
 from collections.abc import Callable
+from pathlib import Path
 
+import netCDF4
 import numpy as np
 import pytest
 
 import saltpan
 from saltpan.housekeeping import diff
+from saltpan.transfer import import_dataset
 from standins import StandIns
 
 
@@ -64,3 +67,30 @@ def test_names_that_are_missing_are_not_equal(stand_ins: StandIns) -> None:
     done = stand_ins.command("diff", "missing", "missing", check=False)
     assert done.returncode == 1
     assert "'missing'" in done.stderr
+
+
+def test_what_gives_values_their_meaning_is_compared(pool: saltpan.Pool, tmp_path: Path) -> None:
+    """DAT23. The chunks and the compression of a file give them none."""
+    kinds = {"a": {"land": 0, "sea": 1}, "b": {"sea": 1, "land": 0}, "c": {"land": 1, "sea": 0}}
+    for name, labels in kinds.items():
+        with netCDF4.Dataset(path := tmp_path / f"{name}.nc", "w") as file:
+            file.createDimension("x", 2)
+            kind = file.createEnumType("u1", name, labels)
+            file.createVariable("mask", kind, ("x",))[:] = np.array([0, 1], "u1")
+            file.createVariable("depth", "f4", ("x",), zlib=name == "b")[:] = 5
+        import_dataset(pool, path, name)
+    assert not [*diff(pool, "a", "b")]
+    [line] = diff(pool, "a", "c")
+    assert line.endswith("'enum': {'land': 0, 'sea': 1} and {'land': 1, 'sea': 0}")
+    for name, fill in {"f": 0, "g": -999}.items():
+        pool.create(name, 2, "f4", fill_value=fill)[:] = [1, -999]
+    assert [*diff(pool, "f", "g")] == ["'f' and 'g' differ in fill_value: 0.0 and -999.0"]
+
+
+def test_every_field_of_an_array_is_compared_or_is_no_content(pool: saltpan.Pool) -> None:
+    """A new field fails this until `diff` has been considered."""
+    compared = {"shape", "dtype", "item_bytes", "attrs", "fill", "dims", "storage"}
+    others = {"id", "name", "owner", "group", "mode", "scratch"}
+    others |= {"written_bytes", "modified_s", "position"}
+    info = pool.create("a", 1, "f4")._describe()
+    assert {each for each in dir(info) if not each.startswith("_")} == compared | others

@@ -2,12 +2,14 @@
 
 import re
 import shlex
+import warnings
 
 import numpy as np
 import pytest
 import xarray as xr
 
 from saltpan.transfer import import_files
+from saltpan.transfer._flags import parse_attr
 from transfer.archives import ocean, save, stored, tiles
 
 pytestmark = pytest.mark.filterwarnings("ignore:`--overlap", "ignore:.*jumps")
@@ -269,3 +271,154 @@ def test_the_command_takes_the_flags_that_its_refusals_name(stand_ins, pool, tmp
 )
 def test_a_key_that_cannot_be_meant_is_refused(pool, tmp_path, how, saying):
     refuse(pool, save(tmp_path, minute(0), minute(2)), saying, **how)
+
+
+@pytest.mark.parametrize("kind", ["integer", "spelled", "global", "compact", "of the key"])
+def test_other_days_are_not_merged_however_the_files_date_them(pool, tmp_path, kind):
+    """DAT27."""
+    parts = [steps([day, day + 0.5], [0, 12], "hours") for day in (1, 2, 3)]
+    for day, part in enumerate(parts, 1):
+        if kind == "integer":
+            part["date"] = "time", [20000100 + day] * 2
+        elif kind == "spelled":
+            part["date"] = "time", [20000100.0 + day] * 2, {"units": "day as %Y%m%d.%f"}
+        else:
+            date = 20000100 + day if kind == "compact" else f"2000-01-0{day}_00:00:00"
+            (part.time if kind == "of the key" else part).attrs["date"] = date
+    files = save(tmp_path, *parts)
+    refuse(pool, files, "date['`].*`--by order`", overlap="last")
+    joined(pool, files[:1])
+    refuse(pool, files[1:2], "date['`].*`--by order --start 2`", append=True, overlap="last")
+    with warnings.catch_warnings(action="ignore"):
+        kept = joined(pool, files[1:], append=True, by="order", start=2)
+    assert kept == [1, 1.5, 2, 2.5, 3, 3.5]
+
+
+@pytest.mark.filterwarnings("ignore:the files differ")
+@pytest.mark.parametrize("units", ["days", DAYS])
+def test_an_ordinary_restart_is_merged(pool, tmp_path, units):
+    """DAT27. WRF gives each restart a `START_DATE` of its own."""
+    parts = []
+    for run, time in {1: np.array([0, 1, 2]), 2: np.array([2, 3])}.items():
+        part = steps([float(run)] * len(time), time, units, date=20000101 + time)
+        part["rain"] = "time", time + run, {"units": "mm"}
+        names = "history", "creation_date", "date_modified", "FileCreated", "START_DATE"
+        parts.append(part.assign_attrs(dict.fromkeys(names, f"2026-03-0{run} 10:00")))
+    files, how = save(tmp_path, *parts), {"overlap": "last"}
+    if units != DAYS:
+        refuse(pool, files, "`--attr :START_DATE=`", **how)
+        how["attrs"] = {"": {"START_DATE": None}}
+    assert joined(pool, files, **how) == [1, 1, 2, 2]
+
+
+def test_equal_floats_are_not_merged_if_their_last_bit_is_long(pool, tmp_path):
+    files = save(tmp_path, *(minute(n).drop_vars("Times") for n in (0, 1)))
+    refuse(pool, files, "too coarse.*`--by order`", overlap="last")
+    assert joined(pool, files, overlap="last", lossy="time") == [1]
+
+
+def test_one_more_variable_hides_no_repeat(pool, tmp_path):
+    """DAT28."""
+    more = steps([1.0] * 3, [0, 1, 2], "hours", w=[5.0, 6, 7])
+    files = save(tmp_path, steps([1.0] * 2, [0, 1], "hours"), more)
+    refuse(pool, files, "repeats time 0")
+    refuse(pool, files[::-1], "repeats time 0")
+    joined(pool, files[:1])
+    refuse(pool, files[1:], "repeats time 0", append=True)
+    with pytest.warns(UserWarning, match="drops 2 repeated steps"):
+        assert joined(pool, files[1:], append=True, overlap="first") == [1, 1, 1]
+    assert pool.open("run/w")[:].tolist() == [5, 6, 7]
+
+
+@pytest.mark.parametrize("own", [{}, {"u": [0.0, 0]}], ids=["more variables", "others"])
+def test_steps_that_a_file_of_other_variables_replaces_are_counted(pool, tmp_path, own):
+    """DAT28."""
+    parts = steps([1.0, 1], [0, 1], "hours", **own), steps([3.0, 4], [0, 1], "hours", w=[5.0, 6])
+    old, new = save(tmp_path, *parts)
+    joined(pool, [old])
+    with pytest.warns(UserWarning, match="drops 2 repeated steps"):
+        assert joined(pool, [new], append=True, overlap="last") == [3, 4]
+
+
+def test_a_term_of_a_coordinate_may_have_a_file_of_its_own_too(pool, tmp_path):
+    """As CMIP's surface pressure has."""
+    ps = steps([1.0, 2], [0, 1], DAYS)
+    ta = ps.assign(ta=(("time", "lev"), [[3.0], [4]]), lev=("lev", [1], {"formula_terms": "ps: v"}))
+    assert joined(pool, save(tmp_path, ps, ta)) == [1, 2]
+
+
+@pytest.mark.parametrize("xs", [(0, 3, 8), (0, 2, 5, 8)], ids=["same tiles", "other tiles"])
+@pytest.mark.parametrize("again", [[2.5, 3.5, 4.5], [2.5], [2, 2.5, 5], [2, 4, 6]])
+def test_the_tiles_of_two_runs_are_not_shuffled_together(pool, tmp_path, xs, again):
+    """DAT29. They end as whole files do."""
+
+    def run(number, times):
+        field = ("time", "y", "x"), np.full((len(times), 6, 8), float(number))
+        return xr.Dataset({"v": field}, {"time": ("time", times, {"units": DAYS})}).assign_coords(
+            y=range(6), x=range(8)
+        )
+
+    parts = *tiles(run(1, [0.0, 1, 2, 3, 4]), "fms"), *tiles(run(2, again), "fms", xs=xs)
+    files = save(tmp_path, *parts)
+    if 2.5 in again:
+        refuse(pool, files, "out of order")
+        refuse(pool, files, "out of order", overlap="last")
+    else:
+        assert [it[0][0] for it in joined(pool, files, overlap="last")] == [1, 1, 2, 1, 2, 2]
+
+
+@pytest.mark.parametrize(
+    ("flag", "saying"),
+    [
+        *((f"scale_factor={it}", "holds numbers") for it in ("0.01f", "1.d-2")),
+        *((f"scale_factor{it}=0,01", "is 1 number") for it in ("", ":float")),
+        ("valid_range=0 500", "like 0,500"),
+        ("valid_range=500", "is 2 numbers"),
+    ],
+)
+def test_an_attribute_that_cf_makes_a_number_is_nothing_else(flag, saying):
+    """DAT30."""
+    with pytest.raises(ValueError, match=saying):
+        parse_attr(f"v:{flag}")
+
+
+def test_a_fill_value_has_the_type_of_its_variable(pool, tmp_path):
+    """DAT30."""
+    files = save(tmp_path, steps([1.0], [0], DAYS))
+    refuse(pool, files, "cannot be '-9.f'.*like 0.01", attrs={"v": {"_FillValue": "-9.f"}})
+    assert parse_attr("v:valid_range=0,500")[2] == [0, 500]
+    assert parse_attr("v:scale_factor=")[2] is None
+
+
+@pytest.mark.parametrize(
+    ("days", "jumps"),
+    [
+        (["2001-01-01", "2001-01-02", "2001-01-04"], True),
+        (["2001-01-29", "2001-01-30", "2001-02-01"], True),
+        (["2000-12-31", "2001-01-01"], False),
+        (["2000-02-28", "2000-02-29", "2000-03-01"], False),
+        (["2000-02-28", "2000-03-01"], False),
+        (["0000-02-29", "0000-02-30", "0000-03-01"], False),
+    ],
+)
+def test_a_missing_file_is_noticed_by_dates_in_text(pool, tmp_path, days, jumps):
+    """DAT31."""
+    texts = ([f"{day}_{hour:02}:00:00" for hour in (0, 12)] for day in days)
+    parts = (xr.Dataset({"v": ("time", [1.0, 2]), "Times": ("time", it)}) for it in texts)
+    with warnings.catch_warnings(record=True, action="always") as given:
+        joined(pool, save(tmp_path, *parts), by="Times")
+    assert any("is a file missing" in str(each.message) for each in given) == jumps
+
+
+def test_the_labels_that_names_give_have_one_type(pool, tmp_path):
+    """DAT32."""
+    files = {k: tmp_path / f"k_{k}.nc" for k in ("0.25", "0.5", "2", "3")}
+    for k, path in files.items():
+        xr.Dataset({"v": float(k)}).to_netcdf(path)
+    how = {"along": "k", "from_name": {"k": "/k_([^/]*)[.]nc"}}
+    joined(pool, [*files.values()][:3], **how)
+    assert joined(pool, [files["3"]], append=True, **how) == [0.25, 0.5, 2, 3]
+    assert pool.open("run/k")[:].tolist() == [*files]
+    pool.delete("run", recursive=True)
+    joined(pool, [files["2"]], **how)
+    refuse(pool, [files["0.5"]], "import all the files anew", append=True, **how)

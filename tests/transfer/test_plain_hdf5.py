@@ -70,3 +70,16 @@ def test_a_netcdf_file_keeps_real_dimensions_of_such_names(pool, tmp_path):
     import_dataset(pool, tmp_path / "in.nc", "run")
     export_dataset(pool, "run", tmp_path / "out.nc")
     xr.testing.assert_identical(xr.load_dataset(tmp_path / "out.nc"), given)
+
+
+@pytest.mark.parametrize("shape", [(), (2,), (3, 600_000)])
+def test_bytes_are_not_cut_at_a_nul(pool, tmp_path, shape):
+    """DAT33."""
+    ids = np.full(shape, b"a", "S3")
+    ids.flat[-1] = b"a\0b"
+    with h5py.File(path := tmp_path / "in.h5", "w") as file:
+        file["ids"], file["padded"] = ids, np.array([b"a", b"abc"])
+    with pytest.raises(ValueError, match=r"'ids'.*after a NUL.*`--drop ids`"):
+        import_dataset(pool, path, "run")
+    import_dataset(pool, path, "run", drop="ids")
+    assert pool.open("run/padded")[:].tolist() == ["a", "abc"]

@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan._encoding import encode_attrs
+from saltpan._dataset import ORIGIN_KEY
+from saltpan._encoding import decode_attrs, encode_attrs
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.group import Group
@@ -14,12 +15,18 @@ from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
 _SLAB_BYTES = 8 << 20
+_ONLY_LAYOUT = {
+    *("chunks", "has_given_chunks", "shards", "zlib", "level", "zarr_format", "variable_width"),
+    *("type", "texts", "is_plain_hdf5", ORIGIN_KEY),
+}
+"""What an array's storage record says of its file that changes no value. All else is compared."""
 
 
 def diff(pool: Pool, one: str, other: str) -> Iterator[str]:
     """Say where two arrays or groups differ, in a line for each place. Equal ones give none.
 
-    It compares names, attributes, types, shapes, dimensions and values, but not owners or dates.
+    It compares names, attributes, types, shapes, dimensions, fill values, enums' labels and
+    values, but not owners, dates, or the chunks and compression of an imported file.
     Values are equal if their bits are, so a NaN equals itself. An array's line names the first
     value that differs. Each side is read at one version.
     """
@@ -44,13 +51,27 @@ def _differences(one: Array | Group, other: Array | Group) -> Iterator[str]:
     if isinstance(one, Array) != isinstance(other, Array):
         yield "differ in kind: only one is an array"
         return
-    ours, theirs = dict(one.attrs), dict(other.attrs)
+    yield from _entry_differences("the attribute", dict(one.attrs), dict(other.attrs))
+    if isinstance(one, Array) and isinstance(other, Array):
+        yield from _entry_differences("the encoding", _encoding(one), _encoding(other))
+        yield from _array_differences(one, other)
+
+
+def _encoding(array: Array) -> dict[str, Any]:
+    """The order of an enum's labels means nothing."""
+    storage = decode_attrs(array._describe().storage)
+    return {
+        key: dict(sorted(value.items())) if isinstance(value, dict) else value
+        for key, value in storage.items()
+        if key not in _ONLY_LAYOUT
+    }
+
+
+def _entry_differences(kind: str, ours: dict[str, Any], theirs: dict[str, Any]) -> Iterator[str]:
     for key in sorted(ours.keys() | theirs.keys()):
         if _stored(ours, key) != _stored(theirs, key):
             shown = (repr(each[key]) if key in each else "none" for each in (ours, theirs))
-            yield f"differ in the attribute {key!r}: {' and '.join(shown)}"
-    if isinstance(one, Array) and isinstance(other, Array):
-        yield from _array_differences(one, other)
+            yield f"differ in {kind} {key!r}: {' and '.join(shown)}"
 
 
 def _stored(attrs: dict[str, Any], key: str) -> str | None:
@@ -61,6 +82,8 @@ def _array_differences(one: Array, other: Array) -> Iterator[str]:
     for aspect in ("dims", "dtype", "shape"):
         if getattr(one, aspect) != getattr(other, aspect):
             yield f"differ in {aspect}: {getattr(one, aspect)} and {getattr(other, aspect)}"
+    if one.dtype == other.dtype and one._fill.rstrip(b"\0") != other._fill.rstrip(b"\0"):
+        yield f"differ in fill_value: {one.fill_value!s} and {other.fill_value!s}"
     if (one.dtype, one.shape) != (other.dtype, other.shape) or one.nbytes == 0:
         return
     for slab in slabs(one.shape, one.dtype.itemsize, _SLAB_BYTES):

@@ -14,6 +14,7 @@ from saltpan.errors import AlreadyExists
 from saltpan.pool import Pool
 from saltpan.transfer import _decomposition, _formats, _room
 from saltpan.transfer._copying import copy_variables
+from saltpan.transfer._editing import Naming
 from saltpan.transfer._joining import Join
 from saltpan.transfer._rules import Rules
 from saltpan.transfer.export import export_dataset
@@ -148,7 +149,7 @@ def import_files(
         *(dims, keys, from_name or {}, name_format or {}, append, start),
         *(stack, recode, lossy, overlap, allow_repeats, allow_gaps),
     )
-    labelled = {dim: rules.naming(dim) for dim in dims}
+    labelled = {dim: _naming(pool, name, files, dim, rules) for dim in dims}
     reader = _formats.Reader(drop, rename or {}, attrs or {}, labelled, revision)
     join = Join(pool, files, name, reader, rules, jobs, room_check)
     if helper:
@@ -157,6 +158,13 @@ def import_files(
     if not append:
         _check_free(pool, name)
     return join.lead(executor, progress)
+
+
+def _naming(pool: Pool, name: str, files: Sequence[Path], dim: str, rules: Rules) -> Naming | None:
+    if (naming := rules.naming(dim)) is None:
+        return None
+    is_stored = rules.append and f"{name}/{dim}" in pool
+    return naming.among(map(str, files), pool.open(f"{name}/{dim}").dtype if is_stored else None)
 
 
 def _check_free(pool: Pool, name: str) -> None:

@@ -63,6 +63,15 @@ class Arrangement:
         end = self.stored.sizes.get(self.lead or "", 0) if self.stored else 0
         return range(min(edges, default=end), max(edges, default=end))
 
+    def meet(self, one: int, other: int, but_for: str | None = None) -> bool:
+        """Whether two sources overlap along every dimension, and not only along a variable's."""
+        for axis in (each for each in self.axes.values() if each.dim != but_for):
+            ours, theirs = axis.runs[one], axis.runs[other]
+            pairs = itertools.product(ours or (), theirs or ())
+            if ours and theirs and not any(a.start < b.stop and b.start < a.stop for a, b in pairs):
+                return False
+        return True
+
     def show(self, dims: Sequence[str], position: Sequence[int]) -> str:
         """A place, for a message."""
         pairs = zip(dims, position, strict=True)

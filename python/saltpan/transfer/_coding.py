@@ -34,6 +34,7 @@ _GREGORIAN_START_NS = 2299161 * 86400 * 10**9
 """1582-10-15. From then on, the standard calendar is the proleptic Gregorian one."""
 _DAILY = re.compile(r"midnight|noon|\bday\b|^\s*\d\d(:\d\d|\d\d ?(Z|UTC|GMT))", re.IGNORECASE)
 _DATE = re.compile(r"(?<![\d:.])(?!0000 ?(?:Z|UTC|GMT))\d{4}|\d[-/.]\w+[-/.]\d")
+_SPELLED_DATE = re.compile(r"yy|%y|hhmm", re.IGNORECASE)
 _UNITS_NS = {
     **{"days": 86400 * 10**9, "hours": 3600 * 10**9, "minutes": 60 * 10**9, "seconds": 10**9},
     **{"milliseconds": 10**6, "microseconds": 10**3, "nanoseconds": 1},
@@ -89,6 +90,13 @@ class Coding:
         """Whether they are times or durations, of NumPy's types or by their units."""
         is_duration = _cf.is_duration(str(self.attrs.get("units")))
         return self.is_time or is_duration or self.dtype.kind in "mM"
+
+    @property
+    def may_number_steps(self) -> bool:
+        """Whether they are plain integers that measure nothing, or their units spell a date."""
+        units = str(self.attrs.get("units", "")).strip()
+        is_plain = self.dtype.kind in "iu" and not self.attrs.keys() & {*PACKING, "flag_meanings"}
+        return (is_plain and units in ("", "1")) or bool(_SPELLED_DATE.search(units))
 
     @property
     def has_a_date(self) -> bool:

@@ -2,12 +2,16 @@
 
 import contextlib
 import re
+from bisect import bisect_left
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from fractions import Fraction
+from itertools import accumulate
 
 Date = tuple[int, int, int, int, int, Fraction]
 """From the year to the second. Text names no calendar, so it may be February 30, or in year 0."""
 
+_MONTH_DAYS = (31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31)
 _ISO = re.compile(
     r"(\d{4})-(0[1-9]|1[0-2])(?:-([0-3]\d)"
     r"(?:[T_ ](\d\d)(?::(\d\d)(?::(\d\d(?:\.\d+)?))?(Z|[+-]\d\d:?\d\d)?)?)?)?",
@@ -27,6 +31,19 @@ def parse(text: str, format: str | None) -> Date | None:
             clock = int(hour or 0), int(minute or 0), Fraction(second or 0)
             return int(year), int(month), int(day or 1), *clock
     return None
+
+
+def seconds(dates: Sequence[Date]) -> list[float]:
+    """From year 0, in a calendar that has February 29 or 30 only where these dates show it."""
+    late = {date[:3] for date in dates if date[1] == 2 and date[2] > 28}
+    is_360_day = any(day > 29 for _, _, day in late)
+    starts = [*accumulate([30] * 12 if is_360_day else _MONTH_DAYS, initial=0)]
+    leaps = [] if is_360_day else sorted(late)
+
+    def days(year: int, month: int, day: int) -> int:
+        return year * starts[-1] + starts[month - 1] + day + bisect_left(leaps, (year, month, 0))
+
+    return [((days(*it[:3]) * 24 + it[3]) * 60 + it[4]) * 60 + float(it[5]) for it in dates]
 
 
 def _fields(date: datetime) -> Date:

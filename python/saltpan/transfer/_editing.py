@@ -1,7 +1,7 @@
 """Reading a file as if it had other names and attributes, or a label for a new dimension."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from datetime import datetime
 from typing import Any, NamedTuple
 
@@ -11,12 +11,14 @@ from saltpan import _cf
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan.transfer import _dates
 from saltpan.transfer._coding import RAW_ATTRS
+from saltpan.transfer._flags import HOW_TO_WRITE_NUMBERS
 
 NAMING_COORDINATES = ("coordinates", "bounds", "climatology", "edges", "grid_mapping")
 """The attributes that name the variables which say where values lie."""
 _NAMING = (*_cf.NAMING_VARIABLES, *_cf.HOLDING_POSITIONS, "edges", "cell_methods")
 _LABEL_LETTERS = 32
 """At least, so that a longer label can be appended."""
+_WHOLE = re.compile("[0-9]{1,18}")
 _UNIX_TIME = {"units": "seconds since 1970-01-01", "calendar": "proleptic_gregorian"}
 
 
@@ -26,10 +28,18 @@ class Naming(NamedTuple):
     dim: str
     pattern: str
     format: str | None
+    are_numbers: bool = True
+    """Whether labels are numbers. All of a dimension's have one type, which `among` settles."""
+
+    def among(self, sources: Iterable[str], stored: np.dtype[Any] | None) -> "Naming":
+        """With the stored labels' type, or else with numbers only if every name is a whole one."""
+        if stored is not None:
+            return self._replace(are_numbers=stored.kind not in "SU")
+        return self._replace(are_numbers=all(_WHOLE.fullmatch(self.text(it)) for it in sources))
 
     def text(self, source: str) -> str:
         """What the pattern's group matches."""
-        dim, pattern, _ = self
+        dim, pattern = self.dim, self.pattern
         try:
             matches = [*re.finditer(pattern, source)]
         except re.error as error:
@@ -62,13 +72,18 @@ class Naming(NamedTuple):
         )
 
     def label(self, source: str) -> tuple[int | str, dict[str, str]]:
-        """A coordinate's value and attributes. Digits are a number, and a format makes a time."""
+        """A coordinate's value and attributes. A format makes a time."""
         if self.format:
             year, month, day, hour, minute, second = self.rank(source)
             since = datetime(year, month, day, hour, minute, int(second)) - datetime(1970, 1, 1)
             return int(since.total_seconds()), dict(_UNIX_TIME)
         text = self.text(source)
-        return int(text) if re.fullmatch("[0-9]{1,18}", text) else text, {}
+        if self.are_numbers and not _WHOLE.fullmatch(text):
+            raise ValueError(
+                f"the stored labels of {self.dim!r} are numbers, and {text!r}, in {source}, is no "
+                "whole number; import all the files anew, which keeps their labels as text"
+            )
+        return int(text) if self.are_numbers else text, {}
 
 
 def rename(dataset: Dataset, names: Mapping[str, str]) -> None:
@@ -144,7 +159,11 @@ def _attrs_by_path(dataset: Dataset) -> dict[str, dict[str, Any]]:
 def _raw(value: Any, variable: Variable) -> Any:
     if variable.dtype.kind in "SU" and np.asarray(value).dtype.kind in "iuf":
         raise ValueError(f"{variable.path!r} holds text; give {value!r} as `NAME:text=VALUE`")
-    raw = np.array(value, variable.dtype)[()]
+    try:
+        raw = np.array(value, variable.dtype)[()]
+    except (OverflowError, ValueError):
+        problem = f"{variable.path!r} holds {variable.dtype}, which cannot be {value!r}"
+        raise ValueError(f"{problem}; {HOW_TO_WRITE_NUMBERS}") from None
     if variable.dtype.kind in "iu" and np.asarray(value).dtype.kind == "f" and np.any(raw != value):
         raise ValueError(f"{variable.path!r} holds {variable.dtype}, which cannot be {value!r}")
     return raw

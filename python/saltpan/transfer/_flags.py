@@ -7,6 +7,7 @@ from typing import Any
 
 from saltpan import _cf
 
+HOW_TO_WRITE_NUMBERS = "write a number like 0.01 or 1e-2, and several like 0,500"
 _TYPES: dict[str, Callable[[str], Any]] = {"int": int, "float": float}
 _NUMBERS = {
     *(*_cf.MARKS, *_cf.LIMITS, *_cf.PACKING, "actual_range", "flag_values", "flag_masks"),
@@ -14,6 +15,14 @@ _NUMBERS = {
     *(key for key in _cf.PROJECTION if not key.endswith(("_name", "_wkt", "_scheme", "le_axis"))),
 }
 """The attributes that CF makes numbers."""
+_COUNTS = {"valid_range": (2,), "actual_range": (2,), "month_lengths": (12,)} | {
+    "standard_parallel": (1, 2),
+    "towgs84": (3, 6, 7),
+}
+"""How many numbers they have, if not one."""
+_OF_THEIR_VARIABLE = {*_cf.MARKS, "flag_values"}
+"""These have their variable's type, which may be text."""
+_LISTS = {"missing_value", "flag_values", "flag_masks"}
 _TEXTS = {
     *(*_cf.MEANING, *_cf.NAMING_VARIABLES, "long_name", "Conventions"),
     *("title", "institution", "source", "history", "references", "comment"),
@@ -33,8 +42,10 @@ def parse_attr(text: str) -> tuple[str, str, Any]:
     if kind:
         if (numbers := _numbers(value, _TYPES[kind])) is None:
             raise ValueError(f"{value!r} is no {kind}; for text, write {variable}:{name}:text=")
-        return variable, name, numbers
+        return variable, name, _counted(name, numbers, value)
     numbers = _numbers(value, int, float)
+    if numbers is None and value and name in _NUMBERS - _OF_THEIR_VARIABLE:
+        raise ValueError(f"`{name}` holds numbers, and {value!r} is none; {HOW_TO_WRITE_NUMBERS}")
     if numbers is None or name in _TEXTS:
         return variable, name, value or None
     if name not in _NUMBERS:
@@ -43,7 +54,16 @@ def parse_attr(text: str) -> tuple[str, str, Any]:
             f"{value!r} may be text or a number; write {variable}:{name}:text={value} or "
             f"{variable}:{name}:{kind}={value}"
         )
-    return variable, name, numbers
+    return variable, name, _counted(name, numbers, value)
+
+
+def _counted(name: str, numbers: Any, text: str) -> Any:
+    """The same, if CF lets the attribute have so many."""
+    counts = _COUNTS.get(name, (1,))
+    if name in _NUMBERS - _LISTS and (count := text.count(",") + 1) not in counts:
+        wanted = f"{' or '.join(map(str, counts))} number{'s' * (counts != (1,))}"
+        raise ValueError(f"`{name}` is {wanted}, and {text!r} is {count}; {HOW_TO_WRITE_NUMBERS}")
+    return numbers
 
 
 def _numbers(text: str, *types: Callable[[str], Any]) -> Any:

@@ -1,7 +1,8 @@
 """HDF5 datasets of types that netCDF lacks.
 
 libnetcdf passes over most of them in silence, and over such attributes too. It takes floats of
-other sizes than 4 and 8 bytes for strings, and reading those crashes.
+other sizes than 4 and 8 bytes for strings, and reading those crashes. It cuts bytes of a fixed
+width at their first NUL.
 """
 
 import posixpath
@@ -30,6 +31,8 @@ def problems(path: Path, groups: Mapping[str, Any]) -> Iterator[tuple[str, str]]
                 if variable is None or (variable.dtype is str and not file.is_text(it)):
                     yield full, f"has {_FOREIGN}"
                     continue
+                if variable.dtype is str and file.has_inner_nul(it):
+                    yield full, "has bytes after a NUL, where netCDF would end each string"
                 for key in {*_cf.MARKS, *_cf.LIMITS, *_cf.PACKING}.difference(variable.ncattrs()):
                     if file.has_attribute(it, key):
                         yield full, f"has a `{key}` of {_FOREIGN}"

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from saltpan.transfer import _dates
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._axis import Axis
 from saltpan.transfer._coverage import Box, Cover
@@ -40,13 +41,18 @@ def warn_of_jumps(sources: Sequence[Summary], axis: Axis) -> None:
     Of a stored dataset's steps, only the last counts.
     """
     times, owners = np.full(axis.length, np.nan), np.zeros(axis.length, np.int32)
+    dates: dict[int, _dates.Date] = {}
     for runs, number in {it: n for n, it in reversed([*enumerate(axis.runs)]) if it}.items():
         labels = sources[number].labels.get(axis.dim, {}).get(axis.key or "")
-        if not (labels and labels.is_numeric and labels.are_times):
+        if not (labels and labels.are_times):
             return
         for start, stop, offset in runs:
-            times[start:stop] = labels.numbers.real[offset : offset + stop - start]
-            owners[start:stop] = number
+            own, owners[start:stop] = slice(offset, offset + stop - start), number
+            if labels.is_text:
+                dates |= {at: it for at, it in enumerate(labels.values[own], start) if it}
+            else:
+                times[start:stop] = labels.numbers.real[own]
+    times[[*dates]] = _dates.seconds([*dates.values()])
     first = max(0, sources[0].sizes.get(axis.dim, 0) * sources[0].is_stored - 1)
     spans, owners = abs(np.diff(times[first:])), owners[first:]
     if len(spans) < 2:

@@ -8,11 +8,15 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+
+from saltpan._indexing import slabs
 from saltpan.transfer._libnetcdf import _C
 
 Id = ctypes.c_int64
 _DEFAULT, _READ_ONLY, _VIRTUAL = Id(0), 0, 3
-_ALL, _AND, _STRING = 3, 2, 3
+_ALL, _SET, _AND, _STRING, _ENDS_AT_NUL = 3, 0, 2, 3, 0
+_SCANNED_BYTES = 4 << 20
 _MOST_AXES, _LONGEST_PATH = 32, 4096
 _Lengths = ctypes.c_uint64 * _MOST_AXES
 _Visitor = ctypes.CFUNCTYPE(ctypes.c_int, Id, ctypes.c_char_p, ctypes.c_void_p)
@@ -58,6 +62,27 @@ class File(contextlib.ExitStack):
     def is_text(self, dataset: Id) -> bool:
         """Whether its elements are strings."""
         return bool(_C.H5Tget_class(self._open("H5Dget_type", "H5Tclose", dataset)) == _STRING)
+
+    def has_inner_nul(self, dataset: Id) -> bool:
+        """Whether one of its strings of fixed width goes on after a NUL that does not end it."""
+        item, shape = self._open("H5Dget_type", "H5Tclose", dataset), self.shape(dataset)
+        if _C.H5Tis_variable_str(item) or _C.H5Tget_strpad(item) == _ENDS_AT_NUL or not all(shape):
+            return False
+        width = _number("H5Tget_size", item)
+        space = self._open("H5Dget_space", "H5Sclose", dataset)
+        for slab in slabs(shape, width, _SCANNED_BYTES):
+            parts = (*slab, *[slice(None)] * len(shape))
+            spans = [range(n)[part] for n, part in zip(shape, parts, strict=False)]
+            starts, counts = _Lengths(*(it.start for it in spans)), _Lengths(*map(len, spans))
+            if shape:
+                _C.H5Sselect_hyperslab(space, _SET, starts, None, counts, None)
+            memory = self._open("H5Screate_simple", "H5Sclose", len(shape), counts, None)
+            raw = np.zeros((math.prod(map(len, spans)), width), "u1")
+            # If this fails, so does the copying, which says why.
+            _C.H5Dread(dataset, item, memory, space, _DEFAULT, ctypes.c_void_p(raw.ctypes.data))
+            if ((raw[:, :-1] == 0) & (raw[:, 1:] != 0)).any():
+                return True
+        return False
 
     def has_attribute(self, dataset: Id, name: str) -> bool:
         """Whether it has one of this name, of whatever type."""

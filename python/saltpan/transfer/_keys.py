@@ -226,12 +226,17 @@ def _disorder(
 
 
 def _is_coarse(files: Sequence[Labels], ranks: Sequence[Ranks]) -> bool:
-    """Whether floats step by their last bit, so that different steps may have been made equal."""
+    """Whether floats step by their last bit, so that different steps may have been made equal.
+
+    If all are equal, no step shows. Then it is whether that bit is over a second, or a whole unit.
+    """
     bits = [each.coding.resolution(each.raw) for each in files if each.raw.dtype.kind == "f"]
     if not bits:
         return False
     steps = np.unique(np.concatenate(ranks), return_index=True)[1]
     gaps = _ranking.gaps(np.concatenate([each.numbers for each in files])[steps])
+    if not gaps.size:
+        return max(bits) > (_ranking.SECOND_NS if files[0].coding._clock else 1)
     return bool((gaps < 1.5 * max(bits)).any())
 
 

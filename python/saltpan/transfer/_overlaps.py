@@ -2,20 +2,20 @@
 
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import cache, partial
-from itertools import chain, takewhile
+from functools import partial
+from itertools import chain
 from pathlib import Path
 from typing import Any, NamedTuple
 
 from saltpan._dataset import Dataset
+from saltpan.transfer import _repeats
 from saltpan.transfer._arrangement import Arrangement
-from saltpan.transfer._axis import Axis, Run
 from saltpan.transfer._coding import Likeness
 from saltpan.transfer._copying import tile_shape, tiles
 from saltpan.transfer._coverage import Box, Piece
 from saltpan.transfer._fitting import misfit
 from saltpan.transfer._formats import Reader
-from saltpan.transfer._keys import order_flag, repeat_error
+from saltpan.transfer._keys import order_flag
 from saltpan.transfer._mosaic import OpenFiles, inside, shape_of
 
 MapFunction = Callable[..., Iterable[Any]]
@@ -53,7 +53,7 @@ def check(
             if likeness == Likeness.ROUNDED:
                 rounded.add(each.path)
         if stage == 1:
-            dropped = _check_repeats(arrangement)
+            dropped = _repeats.check(arrangement)
     if rounded:
         names = ", ".join(sorted(rounded))
         problem = f"the files' {names} differ by round-off; keeping the first in the widest type"
@@ -69,56 +69,33 @@ def _stage(arrangement: Arrangement, comparison: _Comparison) -> int:
 
 
 def _labelled_dim(arrangement: Arrangement, comparison: _Comparison) -> str | None:
-    """The dimension along which it has times or text beside the key, and so may refuse a merge."""
+    """The dimension along which it says more of a step than the key, and so may refuse a merge."""
     form = arrangement.form(comparison.path)._replace(dims=comparison.dims)
     is_label = form.coding.is_time or form.coding.dtype.kind in "MSU"
     for axis in (arrangement.axes[dim] for dim in comparison.joined):
-        is_along = form.may_be_a_key(axis.dim) or (is_label and axis.has_steps)
-        if is_along and axis.key not in (None, comparison.path):
+        if axis.key in (None, comparison.path):
+            continue
+        if form.may_be_a_key(axis.dim) or (is_label and axis.has_steps):
+            return axis.dim
+        if axis.has_steps and form.dims == (axis.dim,) and _numbers_steps(arrangement, comparison):
             return axis.dim
     return None
 
 
-def _check_repeats(arrangement: Arrangement) -> str | None:
-    """Raises `ValueError` for steps out of order, or dropped unasked. Else says how many are."""
-    sources, rules = arrangement.sources, arrangement.rules
-    for axis in (each for each in arrangement.axes.values() if each.disorder):
-        raise ValueError(axis.disorder)
-    spans, example = set(), ""
-    for axis, unused, used, run in _repeats(arrangement):
-        if axis.doubt or not rules.overlap:
-            pair = (sources[number] for number in sorted([unused, used]))
-            raise repeat_error(axis, rules, axis.show(run.start, sources), *pair)
-        spans.add((unused, run.offset, run.offset + run.stop - run.start))
-        example = example or f"{axis.show(run.start, sources)} of {sources[unused].source}"
-    if not rules.overlap:
-        _check_each_adds_something(arrangement)
-    count, ends = 0, dict[int, int]()
-    for number, start, stop in sorted(spans):
-        count += max(0, stop - max(start, end := ends.get(number, 0)))
-        ends[number] = max(end, stop)
-    steps = f"{count} repeated step{'s' * (count > 1)}"
-    return f"`--overlap {rules.overlap}` drops {steps}, such as {example}" if count else None
+def _numbers_steps(arrangement: Arrangement, comparison: _Comparison) -> bool:
+    """Whether a series may be the dates or the numbers of other data's steps, as CAM's `date` is.
 
-
-def _repeats(arrangement: Arrangement) -> Iterator[tuple[Axis, int, int, Run]]:
-    """The steps that two sources of the same variables give: the unused source, and the used."""
-    sources, axes = arrangement.sources, arrangement.axes
-    data = cache(lambda n: {at for at, it in sources[n].forms.items() if not it.is_coordinate})
-    for cover in arrangement.covers:
-        if all(arrangement.form(path).is_coordinate for path in cover.paths):
-            continue
-        for unused, used in cover.overlaps:
-            one, other = pair = min(unused.source, used.source), max(unused.source, used.source)
-            is_stored = sources[one].is_stored
-            is_same = data(one) >= data(other) if is_stored else data(one) == data(other)
-            if not (is_same and _meet(arrangement, pair)):
-                continue
-            differing = {dim for dim, it in axes.items() if it.runs[one] != it.runs[other]}
-            for dim, run in zip(cover.dims, unused.runs, strict=True):
-                if axes[dim].has_steps and (is_stored or not differing or dim in differing):
-                    yield axes[dim], unused.source, used.source, run
-                    break
+    Not the dimension's coordinate, which `--by` has overruled.
+    """
+    path, (dim,) = comparison.path, comparison.dims
+    if path.rpartition("/")[2] == dim or not arrangement.form(path).coding.may_number_steps:
+        return False
+    return any(
+        at != path
+        and dim in arrangement.dims[at]
+        and not (it.is_coordinate or it.may_be_a_key(dim))
+        for at, it in arrangement.sources[_sources(comparison)[1]].forms.items()
+    )
 
 
 def _sources(comparison: _Comparison) -> tuple[int, int]:
@@ -195,16 +172,6 @@ def _rounded(arrangement: Arrangement, comparison: _Comparison) -> list[str]:
     return [path for dim in comparison.joined for path in arrangement.axes[dim].rounded]
 
 
-def _meet(arrangement: Arrangement, sources: tuple[int, int]) -> bool:
-    """Whether the two overlap along every dimension, and not only along the variable's own."""
-    for axis in arrangement.axes.values():
-        ours, theirs = (axis.runs[number] for number in sources)
-        pairs = ((a, b) for a in ours or () for b in theirs or ())
-        if ours and theirs and not any(a.start < b.stop and b.start < a.stop for a, b in pairs):
-            return False
-    return True
-
-
 def _batches(comparisons: Sequence[_Comparison]) -> Iterator[list[_Comparison]]:
     batch: list[_Comparison] = []
     files: set[int] = set()
@@ -247,7 +214,7 @@ def _compare(files: OpenFiles, comparison: _Comparison) -> tuple[Likeness, str]:
 def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> ValueError:
     path, rules = comparison.path, arrangement.rules
     earlier, later = (arrangement.sources[number] for number in _sources(comparison))
-    is_shared = not comparison.is_grid or _meet(arrangement, _sources(comparison))
+    is_shared = not comparison.is_grid or arrangement.meet(*_sources(comparison))
     if is_shared and _is_one_series(arrangement, comparison):
         place = arrangement.show(comparison.joined, [at for at, _ in comparison.used.box])
         for label in _rounded(arrangement, comparison):
@@ -261,7 +228,8 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
             return ValueError(
                 f"{later.source} repeats {place} of {earlier.source}, but its {path!r} differs "
                 f"({detail}); if they are different steps, pass {by}; if it only says when they "
-                f"were written, or the like, pass `--drop {path}`, or `--lossy {path}` to keep one"
+                f"were written, or is a result, pass `--drop {path}`, or `--lossy {path}` to keep "
+                "one"
             )
         return ValueError(
             f"{later.source} and {earlier.source} both give {path!r} from {place} on, and differ "
@@ -278,28 +246,3 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
             remedies.append("say which dimension to join along, such as `--along time`")
     problem = f"has other values ({detail})"
     return misfit(later, earlier, path, problem, *remedies, may_be_lossy=True)
-
-
-def _check_each_adds_something(arrangement: Arrangement) -> None:
-    """A file of which every step is known has probably been given twice, or in place of another."""
-    if (lead := arrangement.lead) is None:
-        return
-    useful = {piece.source for cover in arrangement.covers for piece in cover.owned}
-    sources, axis = arrangement.sources, arrangement.axes[lead]
-    others = [each for each in arrangement.axes.values() if each is not axis]
-
-    def having(step: int) -> Iterator[int]:
-        return (
-            n for n, runs in enumerate(axis.runs) if any(a <= step < b for a, b, _ in runs or ())
-        )
-
-    for number, source in enumerate(sources):
-        runs = [run for run in axis.runs[number] or () if run.start < run.stop]
-        if number in useful or not runs:
-            continue
-        for earlier in takewhile(number.__gt__, having(runs[-1].stop - 1)):
-            is_alike = all(each.runs[earlier] == each.runs[number] for each in others)
-            other = sources[earlier]
-            if (is_alike or other.is_stored) and other.forms.keys() >= source.forms.keys():
-                step, first = axis.show(runs[0].start, sources), next(having(runs[0].start))
-                raise repeat_error(axis, arrangement.rules, step, sources[first], source)

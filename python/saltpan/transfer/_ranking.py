@@ -17,7 +17,7 @@ from saltpan.transfer._labels import Labels
 Ranks = NDArray[np.int64]
 MISSING = -1
 _BLOCK_STEPS = 1 << 14
-_SECOND_NS = 1e9
+SECOND_NS = 1e9
 
 
 def of_labels(files: Sequence[Labels]) -> Ranks:
@@ -103,9 +103,9 @@ def _are_one_time(files: Sequence[Labels], ranks: Ranks) -> NDArray[np.bool_]:
             step_ns = steps_ns[steps_ns > 0].min(initial=step_ns)
     gaps_ns = gaps(times)
     if step_ns == np.inf:
-        step_ns = _usual(gaps_ns) if len(gaps_ns) > 1 else 16 * _SECOND_NS
+        step_ns = _usual(gaps_ns) if len(gaps_ns) > 1 else 16 * SECOND_NS
     is_same = (gaps_ns <= errors_ns[:-1] + errors_ns[1:]) & (gaps_ns <= step_ns / 16)
-    is_same &= (codings[:-1] != codings[1:]) | (gaps_ns <= _SECOND_NS)
+    is_same &= (codings[:-1] != codings[1:]) | (gaps_ns <= SECOND_NS)
     # Neighbours may each be close in a chain whose ends are not. Those are finer steps.
     ends = np.flatnonzero(np.diff(is_same, prepend=False, append=False))
     for first, last in ends.reshape(-1, 2):

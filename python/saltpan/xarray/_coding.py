@@ -119,11 +119,19 @@ class Codec:
         if self.dtype.kind != "f" and not self._is_packed():
             return
         raw = self.encode(labels := labels[~pd.isnull(labels)])
-        repeats = np.isin(raw, () if last is None else last)
+        # Labels that start before the last one, and reach it, are a repeat however they round.
+        follows = np.isin(raw[:1], () if last is None else last).any()
         if len({*raw.tolist()}) < len({*labels.tolist()}) or (
-            repeats.any() and (self._decode(raw[repeats], labels.dtype) != labels[repeats]).any()
+            follows and not self._stands_for(raw[:1], labels[:1])
         ):
             raise self._misfit("these labels apart")
+
+    def _stands_for(self, raw: NDArray[Any], labels: NDArray[Any]) -> bool:
+        """Whether they decode to these labels, or print as them: the float32 0.3 stands for 0.3."""
+        are_floats = labels.dtype.kind == "f" == raw.dtype.kind and not self._is_packed()
+        if are_floats and (raw.astype(str).astype(labels.dtype) == labels).all():
+            return True
+        return bool((self._decode(raw, labels.dtype) == labels).all())
 
     def _encode_masked(self, values: np.ma.MaskedArray[Any, Any]) -> NDArray[Any]:
         raw = np.empty(values.shape + self._character_axis(), self.dtype)
