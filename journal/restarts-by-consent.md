@@ -36,7 +36,6 @@ Choices within that:
 - **`saltpan exec` makes the log**, so it has a rank's script, and Python before `import saltpan`.
 - **`if exists: remove` does nothing in a first run.** A failed `unlink` is logged, which catches `rm -f`. For the rest, the preloaded library fails a restart's call that would clear an older file.
   Before, the refusal came after the output was gone.
-- **A file that a step replaces may be shorter at a restart**, since the uncommitted step may have replaced it too. That is allowed only if the first resumed step does so again.
 - **The doom travels in the verdict, not the checkpoint.** A launcher that read the checkpoint could block on a bad node, and be taken for lost. If no node has heard the verdict, the ranks refuse as before.
 - **Nothing is flushed any more.** Python's files were found by a search of all objects, which took 222 ms with two million. No file is open now, but for those that may lose lines.
 - **The log lies in the record's sparse bytes.** A second array would need its own name, pruning and undoing.
@@ -50,14 +49,12 @@ Against it: 11 of the 19 correct programs that 0.3's tests carried on keep a fil
 
 ## What remains, with the flag
 
-In each, a right and a wrong program make the same calls. `--restart-every` with `saltpan diff` shows the first two.
+In each, a right and a wrong program make the same calls. `--restart-every` with `saltpan diff` shows the first.
 
 | Remainder | The right program | The wrong one |
 |---|---|---|
 | Clocks, the environment, the network, libraries' globals, the inputs of C and Fortran | Prints the time, or reads the host's name | Seeds its model with it |
-| A step that never committed has changed a file | Writes record `n` of a netCDF file again | Appends its line again, or adds to a counter. A longer file gets a warning. |
-| The code after the last loop is repeated | Writes its summary anew | Appends it |
 | Something outside the job has replaced an output by one at least as long | Put back a copy | Made it anew |
 | A process sheds the environment, or is linked statically | Is no part of the job | Is |
 
-Two are bounds, and no such argument: a rank tracks its latest 128 outputs, and files in system folders, `.git`, `.cache`, `.config` and the home folder's hidden ones are taken for libraries' caches.
+What an uncommitted step, or the code after the last loop, did to files was once in this table. It is [undone](undoing-files.md), and that page has the bounds on files.

@@ -31,7 +31,9 @@ def point(name: str, victim: int | None = None, after_s: float = 0) -> None:
         return
 
     def crash() -> None:
-        mark.touch()
+        # A restart would take back a file that the step had made.
+        with team.repeatable():
+            mark.touch()
         node = int(Path(os.environ["SALTPAN_SOCKET"]).with_suffix(".pid").read_text())
         os.kill(node, signal.SIGKILL)
         os.kill(os.getpid(), signal.SIGKILL)

@@ -19,7 +19,7 @@ JOB = """
         team.state["steps"] = step.number + 1
         nodes = team.allgather(pool.node)
         if team.rank == 0:
-            with open(folder / "nodes", "a") as file:
+            with team.repeatable(), open(folder / "nodes", "a") as file:
                 file.write("".join(map(str, nodes)) + "\\n")
         time.sleep(0.05)
         if (folder / "enough").exists():

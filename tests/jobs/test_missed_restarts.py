@@ -80,7 +80,8 @@ def test_a_job_is_restarted_whose_launcher_had_not_heard_of_its_steps(start_pool
         counts = pool.create("counts", 1, "i8")
         for step in team.steps(4):
             if is_first and step.number == 2:
-                Path(sys.argv[1]).touch()
+                with team.repeatable():
+                    Path(sys.argv[1]).touch()
                 time.sleep(600)
             with step.transaction(counts.update()) as (y,):
                 y += 1

@@ -1,4 +1,4 @@
-"""A restartable job's files follow the rules for steps (LNC2, PRG4-8, RST4-6)."""
+"""A restartable job's files follow the rules for steps (LNC2, PRG4-8, RST4-6, RUN24, RUN26-29)."""
 
 import secrets
 import subprocess
@@ -42,6 +42,15 @@ CHANGED_OUTSIDE = {
     "written between two loops": loop(f"for step in team.steps(2): {ECHO}\n{APPEND}", "", CAT),
     "removed between two loops": loop(f"for step in team.once(): {ECHO}\nos.remove(home)", "", "1"),
     "in a hidden folder": loop(HIDDEN + "open(home, 'w').close()", APPEND, CAT),
+    "named as MPI's files are": loop(
+        "os.makedirs('pmix.d', exist_ok=True); home = 'pmix.d/pmix' + home\n"
+        "open(home, 'w').close()",
+        APPEND,
+        CAT,
+    ),
+    "named as code is": loop("home += '.py'; open(home, 'w').close()", APPEND, CAT),
+    "appended to by the rank": loop(APPEND, "", CAT),
+    "appended to by a child, and by steps": loop(ECHO, APPEND, CAT),
     "cut under a link": loop(LINKED + "open(home, 'a').truncate(0)", APPEND, CAT),
     "mapped": loop("m = np.memmap(home, 'u1', 'w+', shape=3)", "m[step.number] = 1", "m"),
     "database removed": loop("os.system(f'rm -f {home}')\n" + WAL, INSERT, SELECT),
@@ -149,11 +158,6 @@ def test_a_job_that_keeps_its_output_is_carried_on(stand_ins, pool, case):
     assert "cannot be restarted" not in trial.warnings
 
 
-def test_a_restart_names_a_file_that_an_uncommitted_step_added_to(stand_ins, pool):
-    [trial] = trials(stand_ins, f"for step in team.steps(2): {ECHO}; moment()\nresult(1)")
-    assert "may get the next step's output twice" in trial.endings[1][2]
-
-
 @pytest.mark.parametrize("script", ["rm -f {home}*", "truncate -cs1 {home}*"])
 @pytest.mark.parametrize(
     "body", [ECHO, "os.system(f'echo row >{home}{step.number}')"], ids=["added to", "one each"]
@@ -190,12 +194,50 @@ def test_a_restart_cannot_clear_what_a_first_run_did_not_find(stand_ins, tmp_pat
     assert (tmp_path / "out/0").read_text() == "row"
 
 
+def test_a_restart_cannot_clear_a_file_that_it_has_just_cut_back(stand_ins, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    code = """
+        os.path.exists("out") and os.remove("out")
+        for step in team.steps(2):
+            os.system("echo row >>out")
+    """
+    with restartable(stand_ins, 1, python(code), "--restart-every", 1) as job:
+        assert failure(job)[0] == 1
+    assert (tmp_path / "out").read_text() == "row\n"
+
+
+@pytest.mark.parametrize("how", ["nullcontext()", "team.repeatable()"])
+def test_one_rank_does_not_clear_the_output_of_another(stand_ins, tmp_path, monkeypatch, how):
+    monkeypatch.chdir(tmp_path)
+    code = f"""
+        from contextlib import nullcontext
+        team.declare_restartable()
+        with {how}:
+            team.rank or os.system("rm -rf out; mkdir out")
+        team.barrier()
+        for step in team.steps(2):
+            team.rank and Path("out", str(step.number)).write_text("row")
+    """
+    with restartable(stand_ins, 2, python(code), "--restart-every", 1) as job:
+        errors = job.communicate(timeout=120)[1]
+    if how == "nullcontext()":
+        assert "was not let" in errors
+        assert (tmp_path / "out/0").read_text() == "row"
+    else:
+        assert (job.returncode, "gone, or shorter" in errors) == (1, True), errors
+
+
 @pytest.mark.parametrize(
     ("script", "said"),
     [
         ('"$@" >>out 2>&1', ""),
         ('SALTPAN_REPEATABLE=1 rm -f out; "$@"', ""),
         ('"$@"; mv out done', ""),
+        ('date >>log; "$@"', ""),
+        ('echo begun >>log; exec "$@"', ""),
+        ('"$@" | tee -a log', ""),
+        ("""SALTPAN_REPEATABLE=1 sh -c 'date >namelist'; "$@" """, ""),
+        ('date >>out; "$@"', "outside its steps"),
         ('"$@" >out', "outside its steps"),
         ('rm -f out; "$@"', "outside its steps"),
     ],
@@ -206,6 +248,28 @@ def test_a_ranks_script_follows_the_rules_too(stand_ins, tmp_path, script, said)
     with restartable(stand_ins, 1, command) as job:
         status, line = failure(job)
     assert (status, said in line) == (bool(said), True)
+
+
+@pytest.mark.parametrize("variable", ["XDG_CACHE_HOME", "MPLCONFIGDIR", "NUMBA_CACHE_DIR"])
+@pytest.mark.parametrize("folder", ["cache", ""])
+def test_a_librarys_cache_is_exempt_unless_the_job_works_in_it(
+    stand_ins, tmp_path, monkeypatch, variable, folder
+):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / folder).mkdir(exist_ok=True)
+    code = f"Path(os.environ['{variable}'], 'fonts').write_text('a'); [*team.once()]"
+    with restartable(stand_ins, 1, python(code), **{variable: str(tmp_path / folder)}) as job:
+        status, line = failure(job)
+    assert (status, "outside its steps" in line) == ((0, False) if folder else (1, True))
+
+
+def test_a_restartable_job_needs_the_preloaded_library(stand_ins):
+    with restartable(stand_ins, 1, ["true"], SALTPAN_PRELOAD="none") as job:
+        assert "needs the preloaded library" in failure(job)[1]
+    job = {"SLURM_JOB_ID": str(secrets.randbits(31)), "SALTPAN_RESTARTABLE": "1"}
+    env = stand_ins.env | job | {"SALTPAN_PRELOAD": "none"}
+    done = subprocess.run(python("[*team.once()]"), env=env, capture_output=True, text=True)
+    assert "needs the preloaded library" in done.stderr
 
 
 def test_a_file_from_before_the_import_does_not_stay_open(stand_ins, tmp_path):

@@ -15,7 +15,8 @@ pool, team = saltpan.connect(), saltpan.team()
 u = pool.open("rod/u")
 for step in team.steps(30):
     if step.number == 20 and not os.path.exists(sys.argv[1]):
-        os.mkdir(sys.argv[1])
+        with team.repeatable():
+            os.mkdir(sys.argv[1])
         os._exit(3)
     with step.transaction(u.update()) as (y,):
         y += 1

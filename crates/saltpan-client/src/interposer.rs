@@ -122,11 +122,11 @@ fn own_path() -> Option<PathBuf> {
 }
 
 /// Has the library note this process's uses of files, in the log that the environment names.
-pub fn start_file_log() {
-    // If it cannot be loaded, the program's first connection says so.
-    if let Ok(Some(interface)) = load_once() {
-        (interface.start_file_log)(!is_preloaded());
-    }
+/// False if there is no library.
+pub fn start_file_log() -> bool {
+    // If it cannot be loaded, the program's first connection says why.
+    let interface = load_once().ok().flatten();
+    interface.inspect(|it| (it.start_file_log)(!is_preloaded())).is_some()
 }
 
 pub(crate) fn add_span(addresses: Range<usize>, keeps_rights: bool) {

@@ -13,12 +13,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use libc::{AT_FDCWD, syscall};
 use saltpan_proto::preload::{
-    FileUse, HIDDEN_IN_HOME, REPEATABLE_VARIABLE, Shown, inherited_file_log, is_in_hidden_folder,
-    is_of_the_system,
+    FileUse, LIBRARY_PLACES, REPEATABLE_VARIABLE, Shown, UNDO_BASE_OFFSET, inherited_file_log,
+    is_in_hidden_folder, is_of_the_system,
 };
 
-use crate::next;
-use crate::support::{keeping_errno, warn};
+use crate::support::{describe, keeping_errno, path_of, warn};
+use crate::{next, undo};
 
 /// Records are dropped while so much is unread, as all is after a job's last loop. Reads go first.
 const MAX_UNREAD_BYTES: i64 = 32 << 20;
@@ -27,10 +27,12 @@ const MAX_RECORD_BYTES: usize = libc::PATH_MAX as usize + 64;
 /// No ordinary file has a seal.
 const SEALS: c_int = libc::F_SEAL_SHRINK;
 #[rustfmt::skip]
-const CALLS: [&CStr; 22] = [
+const CALLS: &[&CStr] = &[
     c"open", c"open64", c"__open_2", c"__open64_2", c"openat", c"openat64", c"__openat_2",
     c"__openat64_2", c"creat", c"creat64", c"fopen", c"fopen64", c"freopen", c"freopen64", c"unlink",
     c"unlinkat", c"remove", c"truncate", c"truncate64", c"rename", c"renameat", c"renameat2",
+    c"ftruncate", c"ftruncate64", c"mkdir", c"mkdirat", c"rmdir", c"link", c"linkat", c"symlink",
+    c"symlinkat",
 ];
 
 /// The log's process, or zero; its descriptor there; and its inode.
@@ -48,7 +50,7 @@ extern "C" fn inherit() {
     {
         IS_REPEATABLE
             .store(std::env::var_os(REPEATABLE_VARIABLE).is_some_and(|it| it == "1"), SeqCst);
-        std::sync::LazyLock::force(&HIDDEN_IN_HOME);
+        std::sync::LazyLock::force(&LIBRARY_PLACES);
         LOG.iter().zip(log).for_each(|(to, it)| to.store(it, SeqCst));
     }
 }
@@ -57,15 +59,19 @@ pub extern "C" fn start(is_late: bool) {
     static WRAP: std::sync::Once = std::sync::Once::new();
     inherit();
     if is_late {
-        WRAP.call_once(|| next::wrap_direct_calls(&CALLS));
+        WRAP.call_once(|| next::wrap_direct_calls(CALLS));
     }
 }
 
 /// What `open` does with these flags.
 pub fn of_flags(flags: usize) -> FileUse {
     match flags as c_int {
-        flags if flags & (libc::O_TRUNC | libc::O_EXCL) != 0 => FileUse::Anew,
+        flags if flags & libc::O_EXCL != 0 => FileUse::Create,
+        flags if flags & libc::O_TRUNC != 0 => FileUse::Anew,
         flags if flags & libc::O_ACCMODE == libc::O_RDONLY => FileUse::Read,
+        flags if flags & libc::O_APPEND != 0 && flags & libc::O_ACCMODE == libc::O_WRONLY => {
+            FileUse::Append
+        }
         _ => FileUse::Write,
     }
 }
@@ -78,6 +84,7 @@ pub unsafe fn of_mode(mode: usize) -> FileUse {
     // SAFETY: the caller's promise.
     match unsafe { CStr::from_ptr(mode as *const c_char) }.to_bytes() {
         [b'w', ..] => FileUse::Anew,
+        [b'a', rest @ ..] if !rest.contains(&b'+') => FileUse::Append,
         [b'r', rest @ ..] if !rest.contains(&b'+') => FileUse::Read,
         _ => FileUse::Write,
     }
@@ -110,6 +117,45 @@ pub unsafe fn logged_stream(kind: FileUse, path: usize, call: impl FnOnce() -> u
     unsafe { logged_if(kind, (AT_FDCWD, path as _), call, 0, |result| result != 0) }
 }
 
+/// Makes a call that gives -1 if it fails, and that only the undo log needs to hear of. An empty path
+/// stands for `dir` itself.
+#[inline]
+pub fn undoable(kind: FileUse, dir: usize, path: usize, call: impl FnOnce() -> usize) -> usize {
+    if LOG[0].load(SeqCst) == 0 || is_saved(kind, (dir as c_int, path as _)) {
+        call()
+    } else {
+        usize::MAX
+    }
+}
+
+/// Has the undo log save what a call will change, if one is kept. Sets `errno` if that fails.
+fn is_saved(kind: FileUse, (dir, path): Place) -> bool {
+    let save = || {
+        let shown = shown();
+        let [pool, record, next] = shown.undo_log.each_ref().map(|it| it.load(SeqCst));
+        let is_bad = || {
+            describe(dir, path).is_none()
+                && std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
+        };
+        if next == 0 || is_excused(&shown) || path.is_null() || is_bad() {
+            return Ok(());
+        }
+        // SAFETY: the kernel has read the path, and there is room for that much of the log.
+        unsafe {
+            let read_base = |to: &mut [u8]| {
+                let (to, len) = (to.as_mut_ptr(), to.len() - UNDO_BASE_OFFSET);
+                with_log(i64::MAX, |log| {
+                    syscall(libc::SYS_pread64, log, to, len, UNDO_BASE_OFFSET)
+                });
+            };
+            undo::save(kind, (dir, CStr::from_ptr(path)), [pool, record, next - 1], read_base)
+        }
+    };
+    let code = keeping_errno(save).err().map(|it| it.raw_os_error().unwrap_or(libc::EPERM));
+    // SAFETY: it is this thread's own.
+    code.inspect(|&code| unsafe { *libc::__errno_location() = code }).is_none()
+}
+
 type Place = (c_int, *const c_char);
 
 #[inline]
@@ -124,7 +170,7 @@ unsafe fn logged_if(
         return call();
     }
     let before = if kind == FileUse::Read { None } else { keeping_errno(|| describe(dir, path)) };
-    let clears = !matches!(kind, FileUse::Read | FileUse::Write);
+    let clears = !matches!(kind.general(), FileUse::Read | FileUse::Write);
     // SAFETY: the kernel has found a file of that name, and `errno` is this thread's own.
     unsafe {
         if before.is_some_and(|it| clears && keeping_errno(|| may_be_committed(&it)))
@@ -134,6 +180,9 @@ unsafe fn logged_if(
             *libc::__errno_location() = libc::EPERM;
             return failure;
         }
+    }
+    if kind != FileUse::Read && !is_saved(kind, (dir, path)) {
+        return failure;
     }
     let result = call();
     // `rm -f` finds nothing in a first run, and the steps' output after a restart.
@@ -148,30 +197,26 @@ unsafe fn logged_if(
 const KEPT: &str = "NotRepeatable: after its restart, this job tried to empty, move or remove a file outside \
     its steps, and was not let; do that in `team.once()`, or inside `team.repeatable()`";
 
-fn may_be_committed(file: &libc::stat) -> bool {
+fn shown() -> Shown {
     let mut shown = Shown::default();
     // SAFETY: the log begins with such a value.
     with_log(i64::MAX, |log| unsafe {
         syscall(libc::SYS_pread64, log, &raw mut shown, size_of::<Shown>(), 0)
     });
-    let (written_ns, since_ns) = (
-        file.st_mtime.saturating_mul(1_000_000_000).saturating_add(file.st_mtime_nsec),
-        shown.replays_since_ns.into_inner(),
-    );
-    since_ns != 0
-        && written_ns < since_ns
-        && shown.open_blocks.into_inner() == 0
-        && !IS_REPEATABLE.load(SeqCst)
+    shown
 }
 
-/// An empty path stands for `dir` itself.
-fn describe(dir: c_int, path: *const c_char) -> Option<libc::stat> {
-    // SAFETY: zeros are a valid description, and the kernel checks the path's address.
-    unsafe {
-        let mut found: libc::stat = std::mem::zeroed();
-        let result = syscall(libc::SYS_newfstatat, dir, path, &raw mut found, libc::AT_EMPTY_PATH);
-        (result == 0).then_some(found)
-    }
+fn is_excused(shown: &Shown) -> bool {
+    shown.open_blocks.load(SeqCst) > 0 || IS_REPEATABLE.load(SeqCst)
+}
+
+fn may_be_committed(file: &libc::stat) -> bool {
+    let shown = shown();
+    let (written_ns, since_ns) = (
+        file.st_mtime.saturating_mul(1_000_000_000).saturating_add(file.st_mtime_nsec),
+        shown.replays_since_ns.load(SeqCst),
+    );
+    since_ns != 0 && written_ns < since_ns && !is_excused(&shown)
 }
 
 /// Not inlined, so that other calls need no room on a small stack.
@@ -179,7 +224,7 @@ fn describe(dir: c_int, path: *const c_char) -> Option<libc::stat> {
 #[inline(never)]
 fn note(kind: FileUse, dir: c_int, path: &CStr, before: Option<libc::stat>) -> Option<()> {
     let name = path.to_bytes();
-    if is_of_the_system(name) {
+    if is_of_the_system(name) || kind == FileUse::Read && name.ends_with(b".py") {
         return None;
     }
     let before = if kind == FileUse::Read { describe(dir, path.as_ptr()) } else { before };
@@ -209,20 +254,6 @@ fn note(kind: FileUse, dir: c_int, path: &CStr, before: Option<libc::stat>) -> O
         if kind == FileUse::Read { MAX_UNREAD_BYTES_FOR_READS } else { MAX_UNREAD_BYTES };
     // SAFETY: the record is this long.
     with_log(most_bytes, |log| unsafe { syscall(libc::SYS_write, log, room.as_ptr(), len) })
-}
-
-/// Gives its length.
-fn path_of(dir: c_int, to: &mut [u8]) -> Option<usize> {
-    let mut link = [0u8; 40];
-    write!(&mut link[..], "/proc/thread-self/fd/{dir}").ok()?;
-    // SAFETY: there is room for that much, and the link's name ends in a zero.
-    let len = unsafe {
-        match dir {
-            AT_FDCWD => syscall(libc::SYS_getcwd, to.as_mut_ptr(), to.len()) - 1,
-            _ => syscall(libc::SYS_readlinkat, AT_FDCWD, link.as_ptr(), to.as_mut_ptr(), to.len()),
-        }
-    };
-    usize::try_from(len).ok()
 }
 
 /// The log's process may have ended or closed it, so whatever has its number now is checked first.

@@ -33,6 +33,7 @@ mod support;
 mod syscalls;
 mod timers;
 mod transfer;
+mod undo;
 mod waits;
 mod writeback;
 

@@ -8,7 +8,7 @@ use std::ffi::c_void;
 
 use saltpan_proto::preload::FileUse;
 
-use crate::file_log::{logged, logged_stream, of_flags, of_mode};
+use crate::file_log::{logged, logged_stream, of_flags, of_mode, undoable};
 use crate::next::interpose;
 use crate::spans;
 
@@ -66,14 +66,21 @@ pub unsafe fn moving(
     // SAFETY: the caller's promise.
     unsafe {
         using(FileUse::Move, old_dir, old, |old| {
-            using(FileUse::Anew, new_dir, new, |new| call(old, new))
+            using(FileUse::Replace, new_dir, new, |new| call(old, new))
         })
     }
 }
 
+/// As [`reachable`], for the name of a new link.
+#[inline]
+unsafe fn linking(dir: usize, path: usize, call: impl FnOnce(usize) -> usize) -> usize {
+    // SAFETY: the caller's promise.
+    unsafe { reachable(path, |path| undoable(FileUse::Create, dir, path, || call(path))) }
+}
+
 interpose! {
     [
-        "opendir", "access", "eaccess", "euidaccess", "mkdir", "rmdir", "chdir", "chmod", "chown",
+        "opendir", "access", "eaccess", "euidaccess", "chdir", "chmod", "chown",
         "lchown", "mkfifo", "statvfs", "statvfs64"
     ]
     next(path: usize, b: usize, c: usize) -> usize {
@@ -81,6 +88,18 @@ interpose! {
     }
     ["open", "open64", "__open_2", "__open64_2"] next(path: usize, flags: usize, c: usize) -> usize {
         using(of_flags(flags), HERE, path, |path| next(path, flags, c))
+    }
+    ["mkdir"] next(path: usize, mode: usize) -> usize {
+        reachable(path, |path| undoable(FileUse::MakeFolder, HERE, path, || next(path, mode)))
+    }
+    ["mkdirat"] next(dir: usize, path: usize, mode: usize) -> usize {
+        reachable(path, |path| undoable(FileUse::MakeFolder, dir, path, || next(dir, path, mode)))
+    }
+    ["rmdir"] next(path: usize) -> usize {
+        reachable(path, |path| undoable(FileUse::Remove, HERE, path, || next(path)))
+    }
+    ["ftruncate", "ftruncate64"] next(file: usize, len: usize) -> usize {
+        undoable(FileUse::Write, file, c"".as_ptr().expose_provenance(), || next(file, len))
     }
     ["creat", "creat64"] next(path: usize, mode: usize) -> usize {
         using(FileUse::Anew, HERE, path, |path| next(path, mode))
@@ -101,7 +120,7 @@ interpose! {
     ["unlinkat"] next(dir: usize, path: usize, flags: usize) -> usize {
         using(FileUse::Remove, dir, path, |path| next(dir, path, flags))
     }
-    ["faccessat", "mkdirat", "fchmodat", "fchownat", "mkfifoat"]
+    ["faccessat", "fchmodat", "fchownat", "mkfifoat"]
     next(dir: usize, path: usize, c: usize, d: usize, e: usize) -> usize {
         reachable(path, |path| next(dir, path, c, d, e))
     }
@@ -112,13 +131,13 @@ interpose! {
         moving((old_dir, old), (new_dir, new), |old, new| next(old_dir, old, new_dir, new))
     }
     ["link", "symlink"] next(old: usize, new: usize) -> usize {
-        reachable(old, |old| reachable(new, |new| next(old, new)))
+        reachable(old, |old| linking(HERE, new, |new| next(old, new)))
     }
     ["linkat"]
     next(old_dir: usize, old: usize, new_dir: usize, new: usize, flags: usize) -> usize {
-        reachable(old, |old| reachable(new, |new| next(old_dir, old, new_dir, new, flags)))
+        reachable(old, |old| linking(new_dir, new, |new| next(old_dir, old, new_dir, new, flags)))
     }
     ["symlinkat"] next(old: usize, dir: usize, new: usize) -> usize {
-        reachable(old, |old| reachable(new, |new| next(old, dir, new)))
+        reachable(old, |old| linking(dir, new, |new| next(old, dir, new)))
     }
 }

@@ -1,7 +1,10 @@
-//! Locking, `errno`, cancellation, sockets' options, and stopping the program.
+//! Locking, `errno`, cancellation, sockets' options, descriptors' files, and stopping the program.
 
-use std::ffi::c_int;
+use std::ffi::{c_char, c_int};
+use std::io::Write;
 use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use libc::{AT_FDCWD, syscall};
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
@@ -47,11 +50,39 @@ pub fn socket_option(file: c_int, name: c_int) -> Option<c_int> {
     (keeping_errno(ask) == 0).then_some(value)
 }
 
+/// An empty path stands for `dir` itself.
+pub fn describe(dir: c_int, path: *const c_char) -> Option<libc::stat> {
+    // SAFETY: zeros are a valid description, and the kernel checks the path's address.
+    unsafe {
+        let mut found: libc::stat = std::mem::zeroed();
+        let result = syscall(libc::SYS_newfstatat, dir, path, &raw mut found, libc::AT_EMPTY_PATH);
+        (result == 0).then_some(found)
+    }
+}
+
+/// Writes the path of a descriptor's file, and gives its length.
+pub fn path_of(dir: c_int, to: &mut [u8]) -> Option<usize> {
+    let mut link = [0u8; 40];
+    write!(&mut link[..], "/proc/thread-self/fd/{dir}").ok()?;
+    // SAFETY: there is room for that much, and the link's name ends in a zero.
+    let len = unsafe {
+        match dir {
+            AT_FDCWD => syscall(libc::SYS_getcwd, to.as_mut_ptr(), to.len()) - 1,
+            _ => syscall(libc::SYS_readlinkat, AT_FDCWD, link.as_ptr(), to.as_mut_ptr(), to.len()),
+        }
+    };
+    usize::try_from(len).ok()
+}
+
 /// Prints a line. Signal handlers may call this.
 pub fn warn(problem: &str) {
-    for part in ["saltpan: ", problem, "\n"] {
+    warn_in_parts(&[problem.as_bytes()]);
+}
+
+pub fn warn_in_parts(problem: &[&[u8]]) {
+    for part in [&b"saltpan: "[..]].iter().chain(problem).chain([&&b"\n"[..]]) {
         // SAFETY: the text is this long.
-        unsafe { libc::syscall(libc::SYS_write, libc::STDERR_FILENO, part.as_ptr(), part.len()) };
+        unsafe { syscall(libc::SYS_write, libc::STDERR_FILENO, part.as_ptr(), part.len()) };
     }
 }
 

@@ -104,12 +104,44 @@ pub struct Shown {
     /// While a restart repeats the code before its committed steps: when it began, in nanoseconds since
     /// 1970. An older file may hold those steps' output, and cannot be cleared. Zero otherwise.
     pub replays_since_ns: AtomicI64,
+    /// The numbers that name the undo log: the pool's, the record's, and one more than the committed
+    /// steps. The last is zero while no log is kept.
+    pub undo_log: [AtomicU64; 3],
     /// How many repeatable blocks are open, in any of the processes.
     pub open_blocks: AtomicU32,
     /// The process that has joined the team, if one has.
     pub pid: AtomicU32,
     /// Whether that process is in a repeatable block.
     pub is_repeatable: AtomicBool,
+}
+
+/// Where the log's first page has the path of the folder that holds the undo logs. A zero ends it.
+pub const UNDO_BASE_OFFSET: usize = 256;
+
+/// An undo log is a folder, named by this and `POOL-RECORD-STEPS`. The first two are hexadecimal.
+///
+/// For each name that has been changed since so many steps committed, it has a symbolic link `*.was`.
+/// Its text is the number of a [`Was`], the device, inode, size and mode, and the path, parted by spaces.
+/// `DEVICE-INODE.link` is a hard link to a file that has lost its name, and `DEVICE-INODE.copy` a copy of
+/// one that may have been overwritten, or could not be linked.
+pub const UNDO_PREFIX: &str = ".saltpan-undo-";
+
+/// What a name had before it was first changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Was {
+    /// Nothing, and a file was then made or something was moved there.
+    Nothing,
+    /// Nothing, and a folder was then made.
+    NoFolder,
+    /// A file or a symbolic link.
+    File,
+    /// A folder.
+    Folder,
+}
+
+impl Was {
+    /// In the order of their numbers.
+    pub const ALL: [Self; 4] = [Self::Nothing, Self::NoFolder, Self::File, Self::Folder];
 }
 
 /// One of these is set in a process that `mpiexec`, or `srun` with MPI, has started.
@@ -126,22 +158,67 @@ pub enum FileUse {
     Read,
     /// Opened it to write, and kept its contents if it had any.
     Write,
-    /// Emptied it, or would have if it had been there; or put another in its place.
+    /// Emptied it, or would have if it had been there.
     Anew,
     /// Removed it, or would have if it had been there.
     Remove,
     /// Moved it away. It may be a folder.
     Move,
+    /// Opened it only to append.
+    Append,
+    /// Made it, by a call that fails if it is there.
+    Create,
+    /// Put another in its place.
+    Replace,
+    /// Made a folder. Only the undo log hears of that.
+    MakeFolder,
 }
 
 impl FileUse {
     /// In the order of their numbers.
-    pub const ALL: [Self; 5] = [Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Move];
+    #[rustfmt::skip]
+    pub const ALL: [Self; 9] = [
+        Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Move, Self::Append, Self::Create,
+        Self::Replace, Self::MakeFolder,
+    ];
+
+    /// The one of the first five that it is a case of.
+    pub fn general(self) -> Self {
+        match self {
+            Self::Append => Self::Write,
+            Self::Create | Self::Replace => Self::Anew,
+            other => other,
+        }
+    }
 }
 
-/// How the paths in the home folder's hidden folders begin. Force it before a signal handler may use it.
-pub static HIDDEN_IN_HOME: LazyLock<Option<String>> =
-    LazyLock::new(|| Some(format!("{}/.", std::env::var("HOME").ok()?.trim_end_matches('/'))));
+/// How the paths of libraries' own files begin, as the environment says. Force it before a signal handler
+/// may use it.
+pub static LIBRARY_PLACES: LazyLock<Vec<String>> = LazyLock::new(|| {
+    #[rustfmt::skip]
+    const CACHES: [&str; 13] = [
+        "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_RUNTIME_DIR", "PYTHONPYCACHEPREFIX", "MPLCONFIGDIR",
+        "NUMBA_CACHE_DIR", "CUDA_CACHE_PATH", "CUPY_CACHE_DIR", "TRITON_CACHE_DIR",
+        "TORCHINDUCTOR_CACHE_DIR", "JAX_COMPILATION_CACHE_DIR", "OMPI_MCA_orte_top_session_dir",
+        "PMIX_SERVER_TMPDIR",
+    ];
+    // MPI and Kerberos make these at the top of the temporary folder.
+    const SESSIONS: [&str; 7] =
+        ["ompi.", "openmpi-sessions-", "prte.", "pmix.", "pmix_dstor_", "mpich_shar_", "krb5cc_"];
+    let folder = |name: &str| {
+        let path = std::env::var(name).ok().filter(|it| it.starts_with('/'))?;
+        Some(format!("{}/", path.trim_end_matches('/')))
+    };
+    let here = format!("{}/", std::env::current_dir().unwrap_or_default().display());
+    let temporary = [Some("/tmp/".into()), folder("TMPDIR")].into_iter().flatten();
+    let temporary = Vec::from_iter(temporary);
+    // A folder that the job works in is more than a cache.
+    let caches = CACHES.into_iter().filter_map(folder);
+    let caches = caches.filter(|it| !here.starts_with(it) && !temporary.contains(it));
+    let sessions = temporary.iter().filter(|&it| *it != here);
+    let sessions = sessions.flat_map(|top| SESSIONS.map(|it| format!("{top}{it}")));
+    caches.chain(sessions).chain(folder("HOME").map(|it| it + ".")).collect()
+});
 
 /// Whether a file lies in a hidden folder, as libraries' settings and caches do.
 pub fn is_in_hidden_folder(path: &[u8]) -> bool {
@@ -156,21 +233,14 @@ pub fn is_of_the_system(path: &[u8]) -> bool {
         "/proc/", "/sys/", "/etc/", "/usr/", "/lib/", "/lib64/", "/run/", "/var/run/", "/var/lib/sss/",
         "/var/spool/", "/var/cache/",
     ];
-    #[rustfmt::skip]
-    const NAMES: [&str; 13] = [
-        "__pycache__", "site-packages", "dist-packages", "ompi.", "openmpi-sessions", "prte.", "pmix",
-        "vader_segment", "sm_segment", "mpich_shar", "ucx_shm", "psm2_shm", "krb5cc",
-    ];
-    let is_of_tools = |name: &[u8]| matches!(name, b".git" | b".cache" | b".config");
-    let is_named = |name: &[u8]| NAMES.iter().any(|it| name.starts_with(it.as_bytes()));
-    let mut names = path.rsplit(|&byte| byte == b'/');
+    const OF_TOOLS: [&str; 6] =
+        ["__pycache__", "site-packages", "dist-packages", ".git", ".cache", ".config"];
+    let is_of_tools = |name: &[u8]| OF_TOOLS.iter().any(|it| name == it.as_bytes());
     FOLDERS.iter().any(|it| path.starts_with(it.as_bytes()))
-        || HIDDEN_IN_HOME.as_ref().is_some_and(|it| path.starts_with(it.as_bytes()))
-        || path.ends_with(b".py")
+        || LIBRARY_PLACES.iter().any(|it| path.starts_with(it.as_bytes()))
         || path.starts_with(b"/memfd:")
         || path.strip_prefix(b"/dev/shm/").is_some_and(|name| !name.contains(&b'/'))
-        || names.next().is_some_and(is_named)
-        || names.any(|folder| is_named(folder) || is_of_tools(folder))
+        || path.split(|&byte| byte == b'/').any(is_of_tools)
 }
 
 /// As `pthread_atfork` takes.

@@ -81,9 +81,6 @@ fn conclude() -> Option<String> {
                        without resuming its job's loop; it must enter the same loops each time";
         return Some(problem.into());
     }
-    if let Some(problem) = super::outputs::unexplained() {
-        return Some(format!("NotRepeatable: {problem}"));
-    }
     let (_, duty) = LAST_DUTY.get().filter(|(process, _)| *process == std::process::id())?;
     // The exiting thread has lost its thread-local variables already.
     let problem = match std::thread::Builder::new().spawn(duty).map(|thread| thread.join()) {

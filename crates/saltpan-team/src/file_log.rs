@@ -21,20 +21,29 @@ use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
 use rustix::mm::{MapFlags, ProtFlags, mmap};
 use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::preload::{
-    FILE_LOG_VARIABLE, FileUse, Shown, allocation, inherited_file_log, is_of_the_system,
+    FILE_LOG_VARIABLE, FileUse, Shown, UNDO_BASE_OFFSET, allocation, inherited_file_log,
+    is_of_the_system,
 };
 
-use crate::{environment, outputs};
-use saltpan_client::lock;
+use crate::environment;
+use crate::open_files::{Descriptor, inherited};
+use crate::undo::{self, UndoLogs};
 use saltpan_client::process::PerProcess;
 use saltpan_client::process::start_file_log;
+use saltpan_client::{ArrayId, PoolId, lock};
 
 /// With a process's id after them, the records that mark its repeatable blocks.
 const ENTERS: u8 = b'(';
 const LEAVES: u8 = b')';
+/// This one says that the rank's program has joined its team.
+const JOINS: &[u8] = b"+";
 const MAX_UNTAKEN: usize = 100_000;
 /// Shell scripts take low numbers for their own redirections.
 const LOWEST_NUMBER: RawFd = 100;
+
+/// Why a job is refused that has no preloaded library.
+pub const NEEDS_PRELOAD: &str = "a restartable job needs the preloaded library, without which a \
+    restart could lose its files; unset SALTPAN_PRELOAD, or see `saltpan doctor`";
 
 /// A file's size, and when it was last written, in nanoseconds since 1970.
 pub type Signature = (u64, i64);
@@ -57,6 +66,8 @@ pub struct FileEvent {
     pub before: Signature,
     /// Whether the process, or its rank, was in a repeatable block.
     pub is_repeatable: bool,
+    /// Whether the file was opened only to append, and by the rank's script or a child.
+    pub is_script_append: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +81,10 @@ struct Log {
 struct Local {
     log: Option<Log>,
     read_bytes: u64,
+    is_followed: bool,
+    has_read_join: bool,
+    /// The files that the process was started with, until they are taken.
+    inherited: Vec<Descriptor>,
     /// How deep each process is in repeatable blocks.
     depths: BTreeMap<u32, u32>,
     /// Those that the binding has yet to take, if it takes any.
@@ -95,6 +110,11 @@ impl Log {
         let file = memfd_create("saltpan-files", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
         let file = file.map(|it| fcntl_dupfd_cloexec(&it, LOWEST_NUMBER).unwrap_or(it)).ok()?;
         ftruncate(&file, PAGE_BYTES).ok()?;
+        let base = undo::base();
+        let base = base.as_os_str().as_bytes();
+        if UNDO_BASE_OFFSET + base.len() < PAGE_BYTES as usize {
+            rustix::io::pwrite(&file, base, UNDO_BASE_OFFSET as u64).ok()?;
+        }
         fcntl_add_seals(&file, SealFlags::SHRINK).ok()?;
         fcntl_setfl(&file, OFlags::APPEND)
             .and_then(|()| fcntl_setfd(&file, FdFlags::empty()))
@@ -133,16 +153,35 @@ impl Log {
 /// In a restartable job: finds or makes the log, and has the preloaded library write to it.
 /// Call it before the program has threads or children.
 pub fn follow_files() {
-    if log().is_some() {
-        start_file_log();
+    if log().is_some() && start_file_log() {
+        local().is_followed = true;
     }
+}
+
+/// Whether the preloaded library hears of this process's files.
+pub(crate) fn is_followed() -> bool {
+    local().is_followed
+}
+
+/// Those of this rank's job. The preloaded library writes none before [`keep_undo_log`].
+pub(crate) fn undo_logs(pool: PoolId, record: ArrayId) -> Option<UndoLogs> {
+    let (log, mut base) = (log()?, vec![0; PAGE_BYTES as usize - UNDO_BASE_OFFSET]);
+    rustix::io::pread(log.file()?.0, &mut base[..], UNDO_BASE_OFFSET as u64).ok()?;
+    log.shown.undo_log.iter().zip([pool.0, record.0, 0]).for_each(|(to, it)| to.store(it, SeqCst));
+    let base = base.split(|&byte| byte == 0).next()?;
+    Some(UndoLogs::new(OsStr::from_bytes(base).into(), pool, record))
+}
+
+/// Changes to files go to the undo log of so many committed steps from now on, or to none.
+pub(crate) fn keep_undo_log(steps: Option<u64>) {
+    shown().inspect(|it| it.undo_log[2].store(steps.map_or(0, |it| it + 1), SeqCst));
 }
 
 fn log() -> Option<Log> {
     let mut local = local();
     if local.log.is_none() && environment::may_restart() {
         environment::bind_to_allocation();
-        outputs::note_inherited();
+        local.inherited = inherited();
         local.log = Log::inherited().or_else(Log::make);
     }
     local.log
@@ -158,6 +197,9 @@ pub(crate) fn claim() {
     if shown().is_some_and(|it| !take(it)) {
         local().log = Log::make().filter(|it| take(it.shown));
     }
+    if let Some((file, _)) = log().and_then(Log::file) {
+        let _ = rustix::io::write(file, &[JOINS, b"\0"].concat());
+    }
     follow_files();
 }
 
@@ -166,8 +208,13 @@ pub(crate) fn end_replay() {
     shown().inspect(|it| it.replays_since_ns.store(0, SeqCst));
 }
 
-/// The uses of files since the last call, for the process that has joined the team.
-pub fn take_file_events() -> Vec<FileEvent> {
+/// The files that this process was started with. Only the first call has them.
+pub(crate) fn take_inherited() -> Vec<Descriptor> {
+    std::mem::take(&mut local().inherited)
+}
+
+/// The events that [`catch_up`] has read since the last call. None are kept before the first.
+pub(crate) fn take_events(catch_up: impl FnOnce()) -> Vec<FileEvent> {
     local().untaken.get_or_insert_default();
     catch_up();
     local().untaken.replace(Vec::new()).unwrap_or_default()
@@ -182,8 +229,8 @@ pub(crate) fn mark_repeatable(is_entering: bool) {
     }
 }
 
-/// Hands the new records to [`outputs`], and keeps them for the binding.
-pub(crate) fn catch_up() {
+/// Hands the new records to `note`, and keeps them for the binding.
+pub(crate) fn catch_up(mut note: impl FnMut(&FileEvent)) {
     let mut local = local();
     let start = local.read_bytes.max(PAGE_BYTES);
     let own = local.log.filter(|it| it.shown.pid.load(SeqCst) == std::process::id());
@@ -200,8 +247,10 @@ pub(crate) fn catch_up() {
             let depth = local.depths.entry(number(pid).unwrap_or(0)).or_default();
             *depth = if *mark == ENTERS { *depth + 1 } else { depth.saturating_sub(1) };
             local.depths.retain(|_, depth| *depth > 0);
-        } else if let Some(event) = parse(record, &local.depths) {
-            outputs::note(&event);
+        } else if record == JOINS {
+            local.has_read_join = true;
+        } else if let Some(event) = parse(record, &local.depths, local.has_read_join) {
+            note(&event);
             if let Some(untaken) = local.untaken.as_mut().filter(|it| it.len() < MAX_UNTAKEN) {
                 untaken.push(event);
             }
@@ -213,7 +262,7 @@ fn number<T: std::str::FromStr>(text: &[u8]) -> Option<T> {
     str::from_utf8(text).ok()?.parse().ok()
 }
 
-fn parse(record: &[u8], depths: &BTreeMap<u32, u32>) -> Option<FileEvent> {
+fn parse(record: &[u8], depths: &BTreeMap<u32, u32>, has_joined: bool) -> Option<FileEvent> {
     let mut fields = record.splitn(5, |&byte| byte == b' ');
     let kind = *FileUse::ALL.get(number::<usize>(fields.next()?)?)?;
     let pid = number(fields.next()?)?;
@@ -228,5 +277,7 @@ fn parse(record: &[u8], depths: &BTreeMap<u32, u32>) -> Option<FileEvent> {
         }
     }
     let is_followed = !is_of_the_system(path.as_os_str().as_bytes());
-    is_followed.then_some(FileEvent { kind, path, before, is_repeatable })
+    let is_script_append = kind == FileUse::Append && !(has_joined && pid == std::process::id());
+    let kind = kind.general();
+    is_followed.then_some(FileEvent { kind, path, before, is_repeatable, is_script_append })
 }

@@ -28,6 +28,7 @@ mod step_log;
 mod steps;
 mod targets;
 mod trail;
+mod undo;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
@@ -40,13 +41,14 @@ use self::environment::Origin;
 pub use self::environment::{
     Restarts, asks_for_restarts, check_requeue, may_restart, passed_on, rank_variables, slurm_step,
 };
-pub use self::file_log::{FileEvent, follow_files, take_file_events};
+pub use self::file_log::{FileEvent, NEEDS_PRELOAD, follow_files};
 pub use self::guard::{
     admit_attribute_read, admit_key_read, admit_launch, admit_length_read, admit_pinned_read,
     admit_read, begin_repeatable, end_repeatable, guard_process, note_attribute_change, note_input,
     note_own_input, note_pin, watches_inputs,
 };
 pub use self::inputs::{Pinned, set_pinned};
+pub use self::outputs::take_file_events;
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;
 pub use self::steps::{Step, Variables};

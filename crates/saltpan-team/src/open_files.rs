@@ -30,6 +30,13 @@ pub(crate) fn descriptors(pid: u32) -> impl Iterator<Item = Descriptor> {
     })
 }
 
+/// Those of this process that outlive `exec`. Call it as early in the process as can be.
+pub(crate) fn inherited() -> Vec<Descriptor> {
+    // SAFETY: the call only reads a descriptor's flags.
+    let outlives_exec = |number| unsafe { libc::fcntl(number, libc::F_GETFD) } == 0;
+    descriptors(std::process::id()).filter(|it| outlives_exec(it.number)).collect()
+}
+
 /// The files of shared, writable mappings, which need no descriptor.
 pub(crate) fn mappings(pid: u32) -> Vec<PathBuf> {
     let maps = std::fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();

@@ -1,8 +1,9 @@
 //! A restartable job's files follow the rule for its arrays: only a step may change one, and it must
 //! have finished doing so when it commits. A file that is opened in a repeatable block is exempt.
 //!
-//! Both are checked in the first run. A restart checks only that no file is shorter than the committed
-//! steps left it. Nothing here judges what a file holds. The names come from the [`file_log`], so it
+//! Both are checked in the first run. What no commit covers is put back by [`undo`](super::undo), and a
+//! restart then checks that no file is shorter than the committed steps left it.
+//! Nothing here judges what a file holds. The names come from the [`file_log`], so it
 //! does not matter which language, library or child process writes them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,8 +28,6 @@ const MAX_OUTPUTS: usize = 128;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Output {
     bytes: u64,
-    /// Whether the last step to write it began it anew, so that an uncommitted one may have too.
-    is_replaced: bool,
     /// The larger, the more lately it was written.
     order: u64,
 }
@@ -42,19 +41,20 @@ pub(crate) struct Outputs(BTreeMap<OsString, Output>);
 struct Local {
     outputs: Outputs,
     is_in_step: bool,
-    /// The open step's files, and whether it has emptied, moved or removed each.
-    written: BTreeMap<PathBuf, bool>,
+    has_begun_steps: bool,
+    /// The open step's files.
+    written: BTreeSet<PathBuf>,
     /// Those of the code since the last step, each as it was before, and whether that code has done so.
     outside: BTreeMap<PathBuf, (Signature, bool)>,
-    /// Names that the code outside the steps has cleared while they had no file.
+    /// Names that the code outside the steps has cleared while they had no file, and the logs that the
+    /// rank's script appends to. No step may write these.
     cleared: BTreeSet<PathBuf>,
     /// Files and folders that were written or removed in a repeatable block.
     excused: BTreeSet<PathBuf>,
     /// The files that the process was started with, and whether each is a standard stream.
     inherited: BTreeMap<PathBuf, bool>,
-    /// Outputs that a restart has found shorter, or gone (`true`). The step that never committed may
-    /// have done that, and then does it again.
-    lacking: BTreeMap<PathBuf, bool>,
+    /// The file to which the rank's script has led the standard output.
+    printed: Option<PathBuf>,
 }
 
 fn local() -> MutexGuard<'static, Local> {
@@ -63,15 +63,24 @@ fn local() -> MutexGuard<'static, Local> {
 }
 
 fn caught_up() -> MutexGuard<'static, Local> {
-    file_log::catch_up();
+    for it in file_log::take_inherited() {
+        *local().inherited.entry(it.path).or_default() |= it.number <= libc::STDERR_FILENO;
+    }
+    file_log::catch_up(note);
     local()
+}
+
+/// The uses of files since the last call, for the process that has joined the team.
+pub fn take_file_events() -> Vec<FileEvent> {
+    file_log::take_events(|| drop(caught_up()))
 }
 
 fn changed_outside(path: &Path) -> String {
     format!(
         "this job writes or removes {path:?} outside its steps, and a restart would do that again; do \
          it in a step, such as `team.once()`, or inside `team.repeatable()` if the file may start \
-         afresh; in a shell script, append with >> or set SALTPAN_REPEATABLE=1 for that command"
+         afresh; in a shell script, append with >> to a file that no step writes, or run \
+         `SALTPAN_REPEATABLE=1 sh -c 'COMMAND > FILE'`"
     )
 }
 
@@ -100,14 +109,11 @@ fn covers(all: &BTreeSet<PathBuf>, path: &Path) -> bool {
     !all.is_empty() && path.ancestors().any(|it| all.contains(it))
 }
 
-/// Call it as early in the process as can be.
-pub(crate) fn note_inherited() {
-    // SAFETY: the call only reads a descriptor's flags.
-    let outlives_exec = |number| unsafe { libc::fcntl(number, libc::F_GETFD) } == 0;
-    let mut local = local();
-    for it in descriptors(std::process::id()).filter(|it| outlives_exec(it.number)) {
-        *local.inherited.entry(it.path).or_default() |= it.number <= libc::STDERR_FILENO;
-    }
+/// Whether a file has the standard output, and not the errors, which must outlast their step.
+fn is_only_output(path: &Path) -> bool {
+    let has =
+        |number| std::fs::read_link(format!("/proc/self/fd/{number}")).is_ok_and(|it| it == path);
+    has(libc::STDOUT_FILENO) && !has(libc::STDERR_FILENO)
 }
 
 pub(crate) fn restore(committed: Outputs) {
@@ -119,14 +125,19 @@ pub(crate) fn recorded() -> Outputs {
     local().outputs.clone()
 }
 
-pub(crate) fn note(event: &FileEvent) {
+fn note(event: &FileEvent) {
     if event.kind == FileUse::Read {
         return;
     }
     let (path, clears) = (real(&event.path), event.kind != FileUse::Write);
     let local = &mut *local();
     match local.inherited.get(&path) {
-        Some(true) if !clears => return,
+        Some(true) if !clears => {
+            if event.is_script_append && !event.is_repeatable && is_only_output(&path) {
+                local.printed = Some(path);
+            }
+            return;
+        }
         // Compiled code has opened it before this library was loaded.
         Some(false) => _ = local.inherited.remove(&path),
         _ => {}
@@ -134,11 +145,9 @@ pub(crate) fn note(event: &FileEvent) {
     if event.is_repeatable {
         local.excused.insert(path);
     } else if local.is_in_step {
-        let is_removed = matches!(event.kind, FileUse::Remove | FileUse::Move);
-        if local.lacking.get(&path).is_some_and(|&is_gone| is_removed || clears && !is_gone) {
-            local.lacking.remove(&path);
-        }
-        *local.written.entry(path).or_default() |= clears;
+        local.written.insert(path);
+    } else if event.is_script_append && !local.has_begun_steps {
+        local.cleared.insert(path);
     } else {
         local.outside.entry(path).or_insert((event.before, false)).1 |= clears;
     }
@@ -160,18 +169,17 @@ pub(crate) fn check_outside() -> Result<(), String> {
 /// A restart has skipped all that is committed. Fails if a file lacks that, and otherwise gives a warning
 /// if one has more.
 pub(crate) fn resume() -> Result<Option<String>, String> {
-    let Local { outputs, excused, lacking, .. } = &mut *caught_up();
+    let Local { outputs, excused, .. } = &mut *caught_up();
     outputs.0.retain(|path, _| !covers(excused, path.as_ref()));
     let mut warning = None;
-    for (path, &Output { bytes, is_replaced, .. }) in &outputs.0 {
+    for (path, &Output { bytes, .. }) in &outputs.0 {
         let (path, now) = (Path::new(path), signature(path.as_ref()));
         if now == MISSING || now.0 < bytes {
-            is_replaced.then_some(()).ok_or_else(|| lost(path))?;
-            lacking.insert(path.into(), now == MISSING);
-        } else if now.0 > bytes && !is_replaced {
+            return Err(lost(path));
+        } else if now.0 > bytes {
             warning = Some(format!(
-                "the last committed step left {bytes} bytes in {path:?}, which has {} now, so it may \
-                 get the next step's output twice; `step.log` keeps each line exactly once",
+                "the last committed step left {bytes} bytes in {path:?}, which has {} now, and no undo \
+                 log here shows who added the rest; it stays",
                 now.0
             ));
         }
@@ -182,25 +190,32 @@ pub(crate) fn resume() -> Result<Option<String>, String> {
 pub(crate) fn set_in_step(is_in_step: bool) {
     let local = &mut *local();
     local.is_in_step = is_in_step;
+    local.has_begun_steps = true;
     local.written.clear();
+    // That puts its length in the undo log.
+    if let Some(path) =
+        local.printed.as_ref().filter(|it| is_in_step && !covers(&local.excused, it))
+    {
+        let _ = File::options().append(true).open(path);
+    }
 }
 
 /// Takes in the files of a step that is about to commit. Fails with why it must not.
 pub(crate) fn end_step() -> Result<(), String> {
     let local = &mut *caught_up();
     local.check_closed(!local.written.is_empty())?;
-    local.lacking.keys().next().map_or(Ok(()), |path| Err(lost(path)))?;
     let order = local.outputs.0.values().map(|it| it.order + 1).max().unwrap_or(0);
-    for (path, &is_replaced) in &local.written {
+    for path in &local.written {
         if path.is_file() && !covers(&local.excused, path) {
             if covers(&local.cleared, path) {
                 return Err(changed_outside(path));
             }
             sync(path)?;
-            local.outputs.0.insert(path.into(), Output { bytes: 0, is_replaced, order });
+            local.outputs.0.insert(path.into(), Output { bytes: 0, order });
         }
     }
     let mut all = Vec::from_iter(std::mem::take(&mut local.outputs.0));
+    all.retain(|it| !covers(&local.excused, it.0.as_ref()));
     all.sort_by_key(|it| std::cmp::Reverse(it.1.order));
     // Another rank's step may have moved or removed one.
     let measured = all.into_iter().filter_map(|(path, output)| {
@@ -221,11 +236,6 @@ fn sync(path: &Path) -> Result<(), String> {
     }
 }
 
-/// Why the process must not end with success: an output is lacking, and no step has explained that.
-pub(crate) fn unexplained() -> Option<String> {
-    local().lacking.keys().next().map(|path| lost(path))
-}
-
 impl Local {
     /// Mappings and child processes take longer to look at, and cannot have a new file unless one
     /// `may_be_opened`.
@@ -237,7 +247,9 @@ impl Local {
         let is_exempt = |path: &PathBuf| {
             let name = path.as_os_str().as_bytes();
             // A link may have led there from a folder that is not logged.
-            let is_logged = self.written.contains_key(path) || self.outside.contains_key(path);
+            let is_logged = self.written.contains(path)
+                || self.cleared.contains(path)
+                || self.outside.contains_key(path);
             self.inherited.contains_key(path)
                 || covers(&self.excused, path)
                 || !is_logged && (is_of_the_system(name) || is_in_hidden_folder(name))

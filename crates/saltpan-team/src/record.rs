@@ -13,6 +13,7 @@ use twox_hash::XxHash3_128;
 pub use super::fence::Fence;
 use crate::checkpoint::{self, Checkpoint};
 use crate::step_log;
+use crate::undo::{self, UndoLogs};
 use saltpan_client::guard::exempt;
 use saltpan_client::{
     ArrayInfo, ArraySpec, Edit, Error, ErrorKind, NodeId, Pool, Result, Revision,
@@ -224,6 +225,12 @@ impl Record {
     /// What the job has committed.
     pub fn progress(&self, pool: &Pool) -> Result<Progress> {
         exempt(|| Checkpoint::open(pool, self.array.id))?.progress()
+    }
+
+    /// For the launcher of a job that has finished: deletes the undo log of the code after its last loop.
+    pub fn discard_undo_log(&self, pool: &Pool) -> Result<()> {
+        let logs = UndoLogs::new(undo::base(), pool.id(), self.array.id);
+        self.progress(pool).map(|it| logs.discard(it.total_steps))
     }
 
     /// The lines that its committed steps have logged, in pieces that may end inside a character.

@@ -8,8 +8,8 @@ use std::os::unix::ffi::OsStringExt;
 
 use saltpan_proto::team::Break;
 
-use crate::environment;
 use crate::record::{Fence, Phase, Plan, Record, digest, folder_digest, own_uid};
+use crate::{environment, file_log};
 use saltpan_client::{Error, ErrorKind, Pool, Reason, Result};
 
 const ADVICE: &str = "give each run of the script its own name in SALTPAN_JOB";
@@ -156,7 +156,18 @@ impl<'a> Run<'a> {
         let record = record.ok_or(Break::Superseded)?;
         let fence = record.fence(&pool)?.ok_or(Break::Superseded)?;
         let ended = Plan { has_ended: true, ..plan };
-        super::exit::set_last_duty(Box::new(move || record.replace(&pool, &ended)));
+        let undo = file_log::undo_logs(fence.pool, fence.record);
+        super::exit::set_last_duty(Box::new(move || {
+            record.replace(&pool, &ended)?;
+            file_log::keep_undo_log(None);
+            // The job has ended, even if its last undo log stays.
+            if let Some(undo) = &undo
+                && let Ok(progress) = record.progress(&pool)
+            {
+                undo.discard(progress.total_steps);
+            }
+            Ok(())
+        }));
         Ok(fence)
     }
 }

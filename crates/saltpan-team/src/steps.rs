@@ -17,6 +17,7 @@ use crate::overtaking::{self, Report, Watch};
 use crate::record::{Fence, Phase, Record};
 use crate::requeue::Run;
 use crate::trail::Trail;
+use crate::undo::UndoLogs;
 use crate::{exit, file_log, guard, outputs, step_log};
 use saltpan_client::process::WaitLimit;
 use saltpan_client::{
@@ -116,6 +117,7 @@ pub(crate) struct Steps {
     batch: Option<Transaction>,
     watch: Watch,
     opening: Opening,
+    undo: Option<UndoLogs>,
 }
 
 impl Steps {
@@ -144,6 +146,7 @@ impl Steps {
             batch: None,
             watch: Watch::default(),
             opening: Opening::default(),
+            undo: None,
         };
         if steps.is_restartable {
             // If the team is broken, the next round says so.
@@ -202,7 +205,41 @@ impl Steps {
         inputs::restore(seen, notes.0, self.opening.clone());
         outputs::restore(notes.1);
         (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
+        drop(checkpoint);
+        self.undo = file_log::undo_logs(fence.pool, fence.record);
+        if self.is_restartable && fence.is_restart {
+            let roll_back = || saltpan_client::guard::exempt(|| self.roll_back(&pool));
+            from_rank_0(channel, Op::Broadcast { root: 0 }, roll_back)?;
+        }
         Ok(())
+    }
+
+    /// Rank 0 undoes what the last attempt did to files after its last commit.
+    fn roll_back(&mut self, pool: &Pool) -> Result<()> {
+        let (Some(undo), steps) = (self.undo.clone(), self.progress.total_steps) else {
+            return Ok(());
+        };
+        if undo.has(steps) {
+            // This fails if that step has committed after all, or a later attempt has begun.
+            self.commit(pool, &pool.batch()?.into())?;
+        }
+        if let Some(aside) = undo.roll_back(steps).map_err(|it| Reason::NotRepeatable.error(it))? {
+            let said = format!(
+                "the job's files are as its last commit left them; {aside:?} has what was undone"
+            );
+            self.warn(0, &said);
+        }
+        steps.checked_sub(1).inspect(|&committed| undo.discard(committed));
+        Ok(())
+    }
+
+    /// From now on, what is done to files is undone unless another step commits.
+    fn keep_undo_log(&self) {
+        if self.undo.is_some() {
+            file_log::keep_undo_log(
+                Some(self.progress.total_steps).filter(|_| self.is_restartable),
+            );
+        }
     }
 
     /// The value of a key of the state, for the program.
@@ -257,6 +294,9 @@ impl Steps {
         if self.variables == Variables::Unseen {
             return Err(UNSEEN.into());
         }
+        if !file_log::is_followed() {
+            return Err(file_log::NEEDS_PRELOAD.into());
+        }
         if has_run && !self.trail.may_lead_to(&self.first_trail) {
             return Err(format!(
                 "the job cannot be restarted, because up to its loop {} the program has entered other \
@@ -270,6 +310,7 @@ impl Steps {
             exit::set_behind(false);
             file_log::end_replay();
             outputs::resume()?.inspect(|warning| self.warn(rank, warning));
+            self.keep_undo_log();
         }
         Ok(())
     }
@@ -363,6 +404,7 @@ impl Steps {
             (self.keeping, self.fence, self.position) = (Keeping::Nowhere, None, Position::Outside);
             (self.progress.loops, self.progress.steps) = (self.loops, 0);
             self.is_restartable = false;
+            self.keep_undo_log();
             self.log.clear();
             exit::set_uncommitted(None);
         }
@@ -395,6 +437,7 @@ impl Steps {
         let step = verdict.batch.map(|batch| Step { number: self.progress.steps, batch });
         self.position = step.map_or(Position::Ended, Position::Open);
         guard::set_step(verdict.batch);
+        self.keep_undo_log();
         outputs::set_in_step(step.is_some());
         exit::set_uncommitted(step.map(|step| step.number));
         if verdict.is_leaving {
@@ -492,6 +535,7 @@ impl Steps {
                 step_log::stage(pool, target, (votes.len() as u32, self.log_bytes), &log)?;
             }
             self.commit(pool, &batch)?;
+            self.undo.as_ref().inspect(|it| it.discard(self.progress.total_steps));
             self.log_bytes += log.len() as u64;
             self.steps_left = self.steps_left.map(|it| it - 1);
             // A job with no record has no other place for them.

@@ -82,6 +82,7 @@ pub fn run(target: &Target, mut args: RunArgs) -> Result<()> {
         args.restartable || args.restart_every.is_none(),
         "--restart-every needs --restartable"
     );
+    ensure!(!args.restartable || crate::preload::library().is_some(), team::NEEDS_PRELOAD);
     team::admit_launch()?;
     if !args.restartable {
         team::check_requeue()?;
@@ -115,7 +116,12 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
             bail!("another `saltpan run` has taken job {name} over; see `saltpan job {name}`");
         }
         match plan.phase {
-            Phase::Finished => return Ok(()),
+            Phase::Finished => {
+                if plan.is_restartable {
+                    discard_undo_log(job);
+                }
+                return Ok(());
+            }
             Phase::Stopped { status, why } => {
                 return Err(stopped(name, plan.is_restartable, status, job.quoting(why)));
             }
@@ -167,6 +173,16 @@ fn record_stop(job: &Arc<Job>, phase: Phase) {
         });
         wait_for(|| recording.is_finished());
     }
+}
+
+/// The job has finished, even if this fails.
+fn discard_undo_log(job: &Arc<Job>) {
+    let job = job.clone();
+    let discarding = std::thread::spawn(move || {
+        let pool = job.launch.connect().ok()?;
+        Record::read(&pool, &job.launch.name).ok()??.discard_undo_log(&pool).ok()
+    });
+    wait_for(|| discarding.is_finished());
 }
 
 fn wait_for(mut is_done: impl FnMut() -> bool) {

@@ -1,0 +1,251 @@
+//! Writes the undo log: before a step, or the code after a loop, changes a file, this saves what is
+//! needed to put the file back. [`UNDO_PREFIX`] describes the log.
+//!
+//! All ranks share one log for each step. Each entry appears at once and whole, the first to make it
+//! wins, and nobody changes the file until it is there. So it has the file as the last commit left it,
+//! with no lock. Only system calls and the stack are used, as in `file_log`.
+
+use std::ffi::{CStr, c_int, c_long};
+use std::fmt::Arguments;
+use std::hash::{DefaultHasher, Hasher};
+use std::io::{Cursor, Error, ErrorKind, Result, Write};
+
+use libc::{AT_FDCWD, O_NOFOLLOW, O_PATH, S_IFDIR, S_IFLNK, S_IFMT, S_IFREG, syscall};
+use saltpan_proto::preload::{FileUse, UNDO_PREFIX, Was, is_of_the_system};
+
+use crate::support::{describe, path_of, warn_in_parts};
+
+const PATH_BYTES: usize = libc::PATH_MAX as usize;
+const PIECE_BYTES: usize = 64 << 20;
+
+struct Descriptor(c_int);
+
+impl Drop for Descriptor {
+    fn drop(&mut self) {
+        // SAFETY: it is this value's own.
+        unsafe { syscall(libc::SYS_close, self.0) };
+    }
+}
+
+/// A short name that ends in a zero.
+struct Name([u8; 80]);
+
+impl Name {
+    fn of(text: Arguments<'_>) -> Self {
+        let mut name = [0; 80];
+        let _ = name[..79].as_mut().write_fmt(text);
+        Self(name)
+    }
+
+    fn text(&self) -> &CStr {
+        until_zero(&self.0)
+    }
+}
+
+fn until_zero(bytes: &[u8]) -> &CStr {
+    CStr::from_bytes_until_nul(bytes).unwrap_or_default()
+}
+
+fn checked(result: c_long) -> Result<usize> {
+    usize::try_from(result).map_err(|_| Error::last_os_error())
+}
+
+/// Whether this call has made the name, and not an earlier one.
+fn is_first(result: c_long) -> Result<bool> {
+    match checked(result) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        made => made.map(|_| true),
+    }
+}
+
+fn open(dir: c_int, path: &CStr, flags: c_int) -> Result<Descriptor> {
+    // SAFETY: the path is a C string.
+    let file =
+        unsafe { syscall(libc::SYS_openat, dir, path.as_ptr(), flags | libc::O_CLOEXEC, 0o600) };
+    checked(file).map(|it| Descriptor(it as c_int))
+}
+
+fn sync(file: &Descriptor) -> Result<()> {
+    // SAFETY: the call takes no memory.
+    match checked(unsafe { syscall(libc::SYS_fsync, file.0) }) {
+        Err(error) if error.kind() != ErrorKind::InvalidInput => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Gives `real` the path, free of links, that a call will change. The inner value is what is there.
+fn resolve(
+    kind: FileUse,
+    (dir, path): (c_int, &CStr),
+    real: &mut [u8; PATH_BYTES],
+) -> Option<Option<libc::stat>> {
+    let follows = matches!(kind, FileUse::Write | FileUse::Anew | FileUse::Append);
+    let opened = open(dir, path, O_PATH | if follows { 0 } else { O_NOFOLLOW });
+    if let Some(file) = opened.as_ref().map(|it| it.0).ok().or(path.is_empty().then_some(dir)) {
+        path_of(file, &mut real[..PATH_BYTES - 1])?;
+        return describe(file, c"".as_ptr()).filter(|it| it.st_nlink > 0).map(Some);
+    }
+    if opened.err()?.kind() != ErrorKind::NotFound || open(dir, path, O_PATH | O_NOFOLLOW).is_ok() {
+        return None;
+    }
+    let whole = path.to_bytes().strip_suffix(b"/").unwrap_or(path.to_bytes());
+    let (folder, name) =
+        whole.split_at(whole.iter().rposition(|&it| it == b'/').map_or(0, |at| at + 1));
+    real.as_mut()
+        .write_all(folder)
+        .and_then(|()| real[folder.len()..].as_mut().write_all(b".\0"))
+        .ok()?;
+    let len = path_of(open(dir, until_zero(real), O_PATH).ok()?.0, real)?;
+    let mut rest = &mut real[if len == 1 { 0 } else { len }..];
+    [b"/", name, b"\0"].iter().try_for_each(|part| rest.write_all(part)).ok().map(|()| None)
+}
+
+/// Saves what a call is about to change, in the log that has these numbers. If it
+/// fails, it has said why, and the call must not be made.
+#[cold]
+#[inline(never)]
+pub fn save(
+    kind: FileUse,
+    place: (c_int, &CStr),
+    [pool, record, step]: [u64; 3],
+    read_base: impl FnOnce(&mut [u8]),
+) -> Result<()> {
+    let mut real = [0; PATH_BYTES];
+    let Some(found) = resolve(kind, place, &mut real) else { return Ok(()) };
+    let real = until_zero(&real);
+    let takes_name = matches!(kind, FileUse::Remove | FileUse::Move | FileUse::Replace);
+    let was = match (found.map(|it| it.st_mode & S_IFMT), kind) {
+        _ if is_of_the_system(real.to_bytes()) => return Ok(()),
+        (None, FileUse::Remove | FileUse::Move)
+        | (Some(_), FileUse::Create | FileUse::MakeFolder) => {
+            return Ok(());
+        }
+        (None, FileUse::MakeFolder) => Was::NoFolder,
+        (None, _) => Was::Nothing,
+        (Some(S_IFREG | S_IFLNK), _) => Was::File,
+        (Some(S_IFDIR), _) if takes_name => Was::Folder,
+        _ => return Ok(()),
+    };
+    let folder = Name::of(format_args!("{UNDO_PREFIX}{pool:x}-{record:x}-{step}"));
+    let saved =
+        Log::open(folder.text(), read_base).and_then(|log| log.save(kind, real, was, found));
+    saved.inspect_err(|error| {
+        let why: &[u8] = match error.raw_os_error() {
+            None => b" is a folder that this step has not made, and a restart could not undo its move; \
+                      move the files in it, or do that inside `team.repeatable()`",
+            Some(_) => b" cannot be changed, because the job's working folder did not take what a restart \
+                         needs to undo that; make room there, write a new file in each step, or open it \
+                         inside `team.repeatable()`",
+        };
+        warn_in_parts(&[b"NotRepeatable: ", real.to_bytes(), why]);
+    })
+}
+
+struct Log(Descriptor);
+
+impl Log {
+    #[inline(never)]
+    fn open(name: &CStr, read_base: impl FnOnce(&mut [u8])) -> Result<Self> {
+        let mut base = [0; PATH_BYTES];
+        read_base(&mut base);
+        let base = open(AT_FDCWD, until_zero(&base), libc::O_DIRECTORY)?;
+        // SAFETY: the name is a C string.
+        if is_first(unsafe { syscall(libc::SYS_mkdirat, base.0, name.as_ptr(), 0o700) })? {
+            sync(&base)?;
+        }
+        let log = open(base.0, name, libc::O_DIRECTORY | O_NOFOLLOW)?;
+        // SAFETY: the call takes nothing.
+        let is_own =
+            describe(log.0, c"".as_ptr()).is_some_and(|it| it.st_uid == unsafe { libc::geteuid() });
+        is_own.then_some(Self(log)).ok_or_else(|| Error::from_raw_os_error(libc::EACCES))
+    }
+
+    fn has(&self, name: &Name) -> bool {
+        open(self.0.0, name.text(), O_PATH | O_NOFOLLOW).is_ok()
+    }
+
+    fn save(&self, kind: FileUse, path: &CStr, was: Was, found: Option<libc::stat>) -> Result<()> {
+        let (mut is_new, [first, first_device, first_inode]) = self.note(path, was, found)?;
+        if was == Was::Folder && kind == FileUse::Move && first == Was::Folder as u64 {
+            return Err(ErrorKind::Unsupported.into());
+        }
+        if let Some(file) = found.filter(|_| was == Was::File && kind != FileUse::Append) {
+            // Each machine has its own number for a shared device.
+            let is_first_file = first == Was::File as u64 && first_inode == file.st_ino;
+            let device = if is_first_file { first_device } else { file.st_dev };
+            let [link, copy] =
+                ["link", "copy"].map(|it| Name::of(format_args!("{device}-{}.{it}", file.st_ino)));
+            // Any other is the step's own, unless the step has moved it here.
+            if (is_first_file || self.has(&link)) && !self.has(&copy) {
+                // SAFETY: both names are C strings.
+                let linked = || unsafe {
+                    syscall(
+                        libc::SYS_linkat,
+                        AT_FDCWD,
+                        path.as_ptr(),
+                        self.0.0,
+                        link.text().as_ptr(),
+                        0,
+                    )
+                };
+                let keeps_bytes = !matches!(kind, FileUse::Write | FileUse::Anew);
+                if !(keeps_bytes && is_first(linked()).is_ok()) && file.st_mode & S_IFMT == S_IFREG
+                {
+                    self.copy(path, &copy)?;
+                }
+                is_new = true;
+            }
+        }
+        if is_new { sync(&self.0) } else { Ok(()) }
+    }
+
+    /// Notes what a name has, unless that is noted. Gives whether it was not, and the first three numbers
+    /// of the note that counts.
+    #[inline(never)]
+    fn note(&self, path: &CStr, was: Was, found: Option<libc::stat>) -> Result<(bool, [u64; 3])> {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(path.to_bytes());
+        let name = Name::of(format_args!("{:016x}.was", hasher.finish()));
+        let (device, inode, bytes, mode) =
+            found.map_or((0, 0, 0, 0), |it| (it.st_dev, it.st_ino, it.st_size, it.st_mode));
+        let mut room = [0u8; PATH_BYTES + 100];
+        let mut text = Cursor::new(&mut room[..]);
+        write!(text, "{} {device} {inode} {bytes} {mode} ", was as u8)?;
+        text.write_all(path.to_bytes_with_nul())?;
+        let (log, name) = (self.0.0, name.text().as_ptr());
+        // SAFETY: the names are C strings, and there is room for that much.
+        let is_new = unsafe {
+            let is_new = is_first(syscall(libc::SYS_symlinkat, room.as_ptr(), log, name))?;
+            checked(syscall(libc::SYS_readlinkat, log, name, room.as_mut_ptr(), room.len()))?;
+            is_new
+        };
+        let mut fields = room.split(|&byte| byte == b' ');
+        let mut number = || str::from_utf8(fields.next()?).ok()?.parse().ok();
+        Ok((is_new, [(); 3].map(|()| number().unwrap_or(0))))
+    }
+
+    fn copy(&self, path: &CStr, copy: &Name) -> Result<()> {
+        let (log, from) = (self.0.0, open(AT_FDCWD, path, libc::O_RDONLY)?);
+        // SAFETY: the names are C strings, and the kernel fills only the number.
+        unsafe {
+            let mut random = 0u64;
+            checked(syscall(libc::SYS_getrandom, &raw mut random, size_of::<u64>(), 0))?;
+            let part = Name::of(format_args!("{random:x}.part"));
+            let to = open(log, part.text(), libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL)?;
+            let (part, none) = (part.text().as_ptr(), std::ptr::null::<i64>());
+            let fill = || {
+                // Some file systems can share the blocks. Another rank may finish its copy first.
+                if syscall(libc::SYS_ioctl, to.0, libc::FICLONE, from.0) != 0 {
+                    let send =
+                        || checked(syscall(libc::SYS_sendfile, to.0, from.0, none, PIECE_BYTES));
+                    while !self.has(copy) && send()? > 0 {}
+                }
+                sync(&to)?;
+                is_first(syscall(libc::SYS_linkat, log, part, log, copy.text().as_ptr(), 0))
+            };
+            let filled = fill();
+            syscall(libc::SYS_unlinkat, log, part, 0);
+            filled.map(drop)
+        }
+    }
+}

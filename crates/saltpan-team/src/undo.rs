@@ -1,0 +1,252 @@
+//! Puts a restartable job's files back as its last commit left them, by the undo log that the preloaded
+//! library has written. [`UNDO_PREFIX`] describes the log.
+//!
+//! Someone else may have written to a file since, which nothing shows. So whatever is taken out of a
+//! file is set aside, and never deleted. A rollback that is cut short can be made again. Files are
+//! changed by bare system calls, which the preloaded library does not take for the program's.
+
+use std::ffi::OsStr;
+use std::fs::{File, Metadata};
+use std::io::{BufRead, BufReader, Result, Seek, SeekFrom};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use rustix::fs::{self, Access, AtFlags, Mode, OFlags, Timespec, Timestamps};
+use saltpan_client::{ArrayId, PoolId};
+use saltpan_proto::preload::{UNDO_PREFIX, Was};
+
+/// Where a job that starts here keeps its undo logs: the working folder, or home if that is read-only.
+pub(crate) fn base() -> PathBuf {
+    let here = std::env::current_dir().ok().filter(|it| fs::access(it, Access::WRITE_OK).is_ok());
+    here.or_else(std::env::home_dir).unwrap_or_default()
+}
+
+/// The undo logs of one job.
+#[derive(Clone)]
+pub(crate) struct UndoLogs {
+    base: PathBuf,
+    job: String,
+}
+
+impl UndoLogs {
+    pub fn new(base: PathBuf, pool: PoolId, record: ArrayId) -> Self {
+        Self { base, job: format!("{:x}-{:x}", pool.0, record.0) }
+    }
+
+    /// That of what was done after so many steps had committed, if a file was changed then.
+    fn folder(&self, steps: u64) -> Option<PathBuf> {
+        let folder = self.base.join(format!("{UNDO_PREFIX}{}-{steps}", self.job));
+        let found = folder.symlink_metadata().ok()?;
+        (found.is_dir() && found.uid() == rustix::process::geteuid().as_raw()).then_some(folder)
+    }
+
+    pub fn has(&self, steps: u64) -> bool {
+        self.folder(steps).is_some()
+    }
+
+    /// Those changes will stand.
+    pub fn discard(&self, steps: u64) {
+        if let Some(folder) = self.folder(steps) {
+            entries(&folder).unwrap_or_default().iter().for_each(|it| _ = fs::unlink(it));
+            let _ = fs::rmdir(folder);
+        }
+    }
+
+    /// Undoes them. Gives the folder of what it has set aside, if there is any.
+    pub fn roll_back(&self, steps: u64) -> std::result::Result<Option<PathBuf>, String> {
+        let Some(log) = self.folder(steps) else { return Ok(None) };
+        let failed = |path: &Path, error| {
+            format!(
+                "the job cannot be restarted, because what its uncommitted step did to {path:?} could \
+                 not be undone: {error}; mend that, and carry the job on"
+            )
+        };
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+        let aside = self.base.join(format!(".saltpan-undone-{}-{now_ms}", self.job));
+        let mut notes = read_notes(&log).map_err(|error| failed(&log, error))?;
+        let then = log.metadata().map_err(|error| failed(&log, error))?;
+        // What is new goes first, each folder after its files. Then a folder comes back before its files.
+        notes.sort_by(|a, b| b.path.cmp(&a.path));
+        let (old, new): (Vec<_>, Vec<_>) =
+            notes.iter().partition(|it| matches!(it.was, Was::File | Was::Folder));
+        for (number, note) in new.iter().chain(old.iter().rev()).enumerate() {
+            let aside = Aside { folder: &aside, number, path: &note.path };
+            note.undo(&log, &aside).map_err(|error| failed(&note.path, error))?;
+        }
+        let changed = notes.iter().flat_map(|it| it.path.ancestors().take(2));
+        changed.for_each(|path| backdate(path, &then));
+        self.discard(steps);
+        Ok(aside.exists().then_some(aside))
+    }
+}
+
+fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
+    let entries = fs::Dir::new(open(folder, OFlags::DIRECTORY, 0)?)?;
+    let path = |it: fs::DirEntry| folder.join(OsStr::from_bytes(it.file_name().to_bytes()));
+    entries.map(|it| Ok(path(it?))).collect()
+}
+
+fn open(path: &Path, flags: OFlags, mode: u32) -> Result<File> {
+    Ok(fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(mode))?.into())
+}
+
+fn read_notes(log: &Path) -> Result<Vec<Note>> {
+    let notes = entries(log)?.into_iter().filter(|it| it.extension().is_some_and(|it| it == "was"));
+    let read = |it: PathBuf| {
+        let note = Note::parse(it.read_link()?.as_os_str().as_bytes());
+        note.ok_or_else(|| std::io::ErrorKind::InvalidData.into())
+    };
+    notes.map(read).collect()
+}
+
+/// What one name had.
+struct Note {
+    was: Was,
+    device: u64,
+    inode: u64,
+    bytes: u64,
+    mode: u32,
+    path: PathBuf,
+}
+
+impl Note {
+    fn parse(text: &[u8]) -> Option<Self> {
+        let mut fields = text.splitn(6, |&byte| byte == b' ');
+        let mut number = || str::from_utf8(fields.next()?).ok()?.parse::<u64>().ok();
+        Some(Self {
+            was: *Was::ALL.get(number()? as usize)?,
+            device: number()?,
+            inode: number()?,
+            bytes: number()?,
+            mode: number()? as u32,
+            path: OsStr::from_bytes(fields.next()?).into(),
+        })
+    }
+
+    fn undo(&self, log: &Path, aside: &Aside<'_>) -> Result<()> {
+        let now = self.path.symlink_metadata().ok();
+        match (self.was, &now) {
+            (Was::Nothing, Some(_)) => aside.take()?,
+            // It stays if it has others' files.
+            (Was::NoFolder, Some(_)) => _ = fs::rmdir(&self.path),
+            (Was::Folder, _) if now.as_ref().is_none_or(|it| it.ino() != self.inode) => {
+                now.map(|_| aside.take()).transpose()?;
+                fs::mkdir(&self.path, Mode::from_raw_mode(self.mode))?;
+            }
+            (Was::File, _) => self.restore(log, now.map(|it| it.ino()), aside)?,
+            _ => return Ok(()),
+        }
+        self.path.parent().map_or(Ok(()), sync_folder)
+    }
+
+    fn restore(&self, log: &Path, inode: Option<u64>, aside: &Aside<'_>) -> Result<()> {
+        let [link, copy] = ["link", "copy"].map(|kind| {
+            let path = log.join(format!("{}-{}.{kind}", self.device, self.inode));
+            path.symlink_metadata().is_ok().then_some(path)
+        });
+        if inode != Some(self.inode) {
+            // If the log has neither, it was not this job that took the file away.
+            if link.is_none() && copy.is_none() {
+                return Ok(());
+            }
+            inode.map(|_| aside.take()).transpose()?;
+            match &link {
+                Some(link) => fs::link(link, &self.path)?,
+                None => drop(open(&self.path, OFlags::CREATE, self.mode | 0o200)?),
+            }
+        }
+        if let Some(copy) = copy
+            && !are_equal(&copy, &self.path)?
+        {
+            aside.copy_from(0)?;
+            let mut file = open(&self.path, OFlags::WRONLY | OFlags::TRUNC, 0)?;
+            std::io::copy(&mut open(&copy, OFlags::RDONLY, 0)?, &mut file)?;
+            file.sync_data()?;
+        }
+        if self.path.symlink_metadata()?.len() > self.bytes {
+            aside.copy_from(self.bytes)?;
+            let file = open(&self.path, OFlags::WRONLY, 0)?;
+            fs::ftruncate(&file, self.bytes)?;
+            file.sync_data()?;
+        }
+        Ok(())
+    }
+}
+
+/// The preloaded library keeps a restart from clearing only what is dated before it.
+fn backdate(path: &Path, to: &Metadata) {
+    let time = |it: &Metadata| (it.mtime(), it.mtime_nsec());
+    if path.symlink_metadata().is_ok_and(|it| time(&it) > time(to)) {
+        let then = Timespec { tv_sec: to.mtime(), tv_nsec: to.mtime_nsec() };
+        let times = Timestamps { last_access: then, last_modification: then };
+        let _ = fs::utimensat(fs::CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW);
+    }
+}
+
+fn sync_folder(folder: &Path) -> Result<()> {
+    match open(folder, OFlags::DIRECTORY, 0).map(|it| it.sync_all()) {
+        Ok(Err(error)) if error.kind() != std::io::ErrorKind::InvalidInput => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn are_equal(a: &Path, b: &Path) -> Result<bool> {
+    let reader =
+        |path| open(path, OFlags::RDONLY, 0).map(|it| BufReader::with_capacity(1 << 20, it));
+    let (mut a, mut b) = (reader(a)?, reader(b)?);
+    loop {
+        let (left, right) = (a.fill_buf()?, b.fill_buf()?);
+        let len = left.len().min(right.len());
+        if len == 0 || left[..len] != right[..len] {
+            return Ok(left.is_empty() && right.is_empty());
+        }
+        a.consume(len);
+        b.consume(len);
+    }
+}
+
+/// Where one file's undone bytes go.
+struct Aside<'a> {
+    folder: &'a Path,
+    number: usize,
+    path: &'a Path,
+}
+
+impl Aside<'_> {
+    fn place(&self) -> Result<PathBuf> {
+        let folder = self.folder.join(self.number.to_string());
+        for it in [self.folder, &folder].into_iter().filter(|it| !it.exists()) {
+            fs::mkdir(it, Mode::RWXU)?;
+        }
+        Ok(folder.join(self.path.file_name().unwrap_or_default()))
+    }
+
+    /// Moves the file, link or folder away.
+    fn take(&self) -> Result<()> {
+        match fs::rename(self.path, self.place()?) {
+            // It stays on its own file system.
+            Err(rustix::io::Errno::XDEV) => {
+                let mut name = self.folder.file_name().unwrap_or_default().to_owned();
+                name.push(format!("-{}", self.number));
+                let beside = self.path.with_file_name(name);
+                fs::rename(self.path, &beside)?;
+                Ok(fs::symlink(beside, self.place()?)?)
+            }
+            moved => Ok(moved?),
+        }
+    }
+
+    fn copy_from(&self, offset: u64) -> Result<()> {
+        let mut from = open(self.path, OFlags::RDONLY, 0)?;
+        if from.metadata()?.len() > offset {
+            let mut place = self.place()?.into_os_string();
+            place.push(format!(".from-{offset}"));
+            let mut to = open(place.as_ref(), OFlags::WRONLY | OFlags::CREATE, 0o600)?;
+            from.seek(SeekFrom::Start(offset))?;
+            std::io::copy(&mut from, &mut to)?;
+        }
+        Ok(())
+    }
+}

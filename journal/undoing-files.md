@@ -1,0 +1,44 @@
+# Undoing files
+
+## The problem
+
+[Restarts by consent](restarts-by-consent.md) left alone what an uncommitted step, or the code after the last loop, had done to a file, and argued that the pool could not tell a right repeat from a wrong one.
+An independent tester (a model) showed that it can: an append, a truncation, a write in place and a rename are different calls. A kill lost a rewritten history file (RUN25), tore a netCDF-4 file
+at three of a step's six writes (RUN30), and lost parts that had been merged and removed (RUN33). Appends, running sums and moved inputs were doubled or skipped (RUN31).
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Refuse all but new files and appends | It refuses netCDF history files, SQLite, and write-and-rename, which are ordinary work. |
+| Cut each file back to its length in the checkpoint | It mends only appends, does not know new files, and cuts files that the uncommitted step never opened. |
+| Redirect a step's writes to copies, and rename them at the commit | Every call that takes a path must be redirected, and a crash between the commit and the renames needs a redo log. |
+| Save only the pages that are overwritten | Cheaper for a large file, but stores through a mapping and the C library's own writes pass no hook. |
+| **An undo log, written before the call** | Chosen. It is SQLite's rollback journal, for whole files. |
+
+## The rule
+
+After a restart, files are as the last commit left them. That ends the four, and the leniency for a replaced file that is shorter. A refusal for a lost file now comes before any step, or the code after the last loop, runs.
+
+- **The log records states, not calls**: what each name had when it was first touched. So ranks on many machines share it with no lock and no order. An entry is a symbolic link, which appears whole and only once.
+- **It lies in the working folder**, since the preloaded library has no connection to the pool, and hard links need the output's file system.
+- **Rank 0 rolls back when the team forms.** A job under Slurm has no launcher, and no record before then. It first commits an empty batch on the checkpoint's version, because the last step's commit may become visible late.
+- **Nothing is deleted.** Another writer's bytes after the step's own look the same, so all that is taken out is set aside.
+- **A folder cannot be linked**, so moving one that the step has not made fails at the call.
+- **Standard errors are never cut**, since they say why the job died.
+
+With it came four smaller changes. MPI's files are exempt only at the top of the temporary folder, and no longer by a prefix anywhere (RUN24). Caches are exempt where their variables name them (RUN27).
+A script may append to a log that no step writes. A shell opens `> FILE` before it gives a command its variables, so the advice is now `sh -c` (RUN26). A job without the library is refused (RUN29).
+
+Against it: a file that is written in place is copied in each step, so a history file that grows for N steps costs N² where blocks cannot be shared. That was not measured.
+
+## Bounds
+
+These are not cases that the pool could never tell.
+
+- An output that an outsider replaces by one as long is not noticed. A digest would tell, but costs a read of every output at every step.
+- A rank commits the lengths of its latest 128 outputs. The undo log has no such bound.
+- Files on the own disk of another machine than rank 0's are not undone. One that is longer gets a warning, and one that is shorter is refused.
+- A rank of an earlier attempt that was only paused can still write to a file, since no fence reaches the file system.
+- What a restart's script appends to the standard output before the team forms is set aside with the uncommitted step's lines.
+- Modes, owners and times are not put back, and the temporary files of C's `mkstemp` are taken for older ones.

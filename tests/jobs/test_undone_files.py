@@ -1,0 +1,187 @@
+"""After a restart, files are as the last commit left them (RUN25, RUN30, RUN31, RUN33)."""
+
+import os
+import secrets
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from jobs.launching import failure, python, restartable
+from jobs.restarting import trials
+
+PROGRAM = """import shutil
+from pathlib import Path
+team.declare_restartable()
+os.makedirs(home, exist_ok=True); os.chdir(home)
+def add(name, text):
+    with open(name, 'a') as f: f.write(str(text))
+for step in team.once():
+    Path('d').mkdir(); add('a', 'head'); add('d/b', 'b'); [add(f'{{n}}.in', n) for n in range(4)]
+    moment()
+for step in team.steps(3):
+    n = step.number
+    {body}
+    moment()
+{end}
+with team.repeatable():
+    result([(str(it), it.is_file() and it.read_bytes()) for it in sorted(Path().rglob('*'))])
+"""
+BODIES = {
+    "appended to": "add('a', n)",
+    "appended to by a child": "os.system(f'echo {n} >>a')",
+    "new, and appended to": "add(f'new{n}', n)",
+    "rewritten": "old = open('a').read(); f = open('a', 'w'); moment(); "
+    "f.write(old + str(n)); f.close()",
+    "cut while open": "f = open('a', 'a'); old = open('a').read(); f.truncate(0); moment(); "
+    "f.write(old + str(n)); f.close()",
+    "counted in place": "m = np.memmap('a', 'u1', 'r+'); m[0] += 1; del m",
+    "replaced": "add('t', open('a').read() + str(n)); moment(); os.replace('t', 'a')",
+    "appended to, and replaced": "add('a', n); moment(); shutil.copy('a', 't'); "
+    "os.replace('t', 'a'); moment(); Path('a').write_text(open('a').read() + '.')",
+    "moved, and rewritten": "os.rename('a', 't'); Path('t').write_text(open('t').read() + '.'); "
+    "moment(); os.rename('t', 'a')",
+    "an input moved away": "name = min(Path().glob('*.in')); add('a', name); "
+    "name.rename(f'{name}.done')",
+    "removed": "add('a', open(f'{n}.in').read()); os.remove(f'{n}.in')",
+    "a new folder": "os.mkdir(f'e{n}'); add(f'e{n}/f', n)",
+    "a folder published": "os.mkdir('t'); add('t/b', open('d/b').read() + '.'); add(f't/{n}', n); "
+    "shutil.rmtree('d'); moment(); os.rename('t', 'd')",
+    "links": "os.link('a', f'hard{n}'); os.symlink(f'{n}.in', 't'); "
+    "moment(); os.replace('t', 'latest')",
+    "through a link": "os.symlink('a', f'to{n}'); add(f'to{n}', n); add('a', n)",
+}
+MERGE = """parts = sorted(Path().glob('*.in'))
+Path('all').write_text(''.join(map(Path.read_text, parts))); add('a', 'end'); moment()
+[it.unlink() for it in parts]; moment()"""
+
+
+@pytest.mark.parametrize("case", BODIES)
+def test_what_an_uncommitted_step_did_is_undone(stand_ins, pool, case):
+    [trial] = trials(stand_ins, PROGRAM.format(body=BODIES[case], end=""))
+    assert trial.refusals() == []
+
+
+def test_what_the_code_after_the_last_loop_did_is_undone(stand_ins, pool):
+    [trial] = trials(stand_ins, PROGRAM.format(body="", end=MERGE))
+    assert trial.refusals() == []
+    assert "0123" in trial.answer
+
+
+@pytest.fixture
+def here(tmp_path, monkeypatch) -> Path:
+    monkeypatch.chdir(tmp_path)
+    return tmp_path
+
+
+def run(stand_ins, name: str, command: list[str], ranks: int = 1, **variables: str) -> int:
+    with restartable(stand_ins, ranks, command, "--name", name, **variables) as job:
+        return failure(job)[0]
+
+
+KILLER = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *bytes, size_t len, off_t at) {
+    static int count;
+    if (getenv("ARMED") && ++count == atoi(getenv("ARMED"))) raise(SIGKILL);
+    return ((typeof(pwrite) *)dlsym(RTLD_NEXT, "pwrite64"))(file, bytes, len, at);
+}
+ssize_t pwrite(int file, const void *bytes, size_t len, off_t at) {
+    return pwrite64(file, bytes, len, at);
+}
+"""
+
+
+@pytest.mark.parametrize("write", [2, 3, 4, 5])
+def test_a_netcdf_file_outlives_a_kill_between_two_writes(stand_ins, here, write):
+    (here / "killer.c").write_text(KILLER)
+    subprocess.run(["cc", "-shared", "-fPIC", "killer.c", "-o", "killer.so"], check=True)
+    code = """
+        import netCDF4
+        team.declare_restartable()
+        rows = np.random.default_rng(0).random((6, 5000))
+        for step in team.once():
+            with netCDF4.Dataset("o.nc", "w") as nc:
+                dims = nc.createDimension("t"), nc.createDimension("x", 5000)
+                nc.createVariable("v", "f8", dims, zlib=True, chunksizes=(8, 5000))
+        for step in team.steps(6):
+            if step.number == 3:
+                os.environ["ARMED"] = os.environ["WRITE"]
+            with netCDF4.Dataset("o.nc", "a") as nc:
+                nc["v"][step.number] = rows[step.number]
+        assert (netCDF4.Dataset("o.nc")["v"][:] == rows).all()
+    """
+    command = ["sh", "-c", 'LD_PRELOAD=./killer.so:$LD_PRELOAD exec "$@"', "-", *python(code)]
+    name = secrets.token_hex(4)
+    assert run(stand_ins, name, command, WRITE=str(write)) == 137
+    assert run(stand_ins, name, command, WRITE="0") == 0
+
+
+def test_ranks_that_share_files_and_their_output_get_each_step_once(stand_ins, here):
+    (here / "counts").write_bytes(bytes(3))
+    code = """
+        team.declare_restartable()
+        for step in team.steps(3):
+            os.write(1, b"%d " % step.number)
+            with open("rows", "a") as f:
+                f.write(f"{step.number} ")
+            counts = np.memmap("counts", "u1", "r+")
+            counts[team.rank] += 1
+            del counts
+        team.rank or Path("counts").rename("done")
+    """
+    command = ["sh", "-c", '"$@" >>printed', "-", *python(code)]
+    with restartable(stand_ins, 3, command, "--restart-every", 1) as job:
+        assert failure(job)[0] == 0
+    assert (here / "rows").read_text().split() == [*"000111222"]
+    assert (here / "printed").read_text().split() == [*"000111222"]
+    assert (here / "done").read_bytes() == b"\3\3\3"
+    assert not list(here.glob(".saltpan-undo-*"))
+
+
+def test_what_someone_else_wrote_is_left_or_set_aside(stand_ins, here):
+    code = """
+        for step in team.steps(2):
+            for name in ["rows", "first"][: 2 - step.number]:
+                with open(name, "a") as f:
+                    f.write("row ")
+            step.number and os.environ["DIE"] and os.kill(os.getpid(), 9)
+    """
+    assert run(stand_ins, name := secrets.token_hex(4), python(code), DIE="1") == 137
+    for it in "rows", "first":
+        with open(it, "a") as f:
+            f.write("other ")
+    assert run(stand_ins, name, python(code), DIE="") == 0
+    assert (here / "first").read_text() == "row other "
+    assert (here / "rows").read_text() == "row row "
+    assert [it.read_text() for it in here.glob(".saltpan-undone-*/*/rows*")] == ["row other "]
+
+
+def test_files_on_another_file_system_are_put_back(stand_ins, here):
+    code = """
+        os.chdir(sys.argv[1])
+        for step in team.once():
+            with open("new", "a") as f:
+                f.write(Path("old").read_text())
+            os.remove("old")
+            os.environ["DIE"] and os.kill(os.getpid(), 9)
+    """
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
+        Path(other, "old").write_text("row")
+        command, name = [*python(code), other], secrets.token_hex(4)
+        assert [run(stand_ins, name, command, DIE=it) for it in ("1", "")] == [137, 0]
+        assert Path(other, "new").read_text() == "row"
+
+
+def test_a_move_that_could_not_be_undone_fails_before_it_is_made(stand_ins, here):
+    (here / "results").mkdir()
+    code = "for step in team.once(): os.rename('results', 'old')"
+    with restartable(stand_ins, 1, python(code)) as job:
+        assert "a restart could not undo its move" in job.communicate(timeout=120)[1]
+    assert job.returncode == 1
+    assert [it for it in os.listdir() if not it.startswith(".")] == ["results"]
