@@ -49,7 +49,7 @@ A dataset's table goes with its group, because an append along another axis repl
 | A subtask | The scheduler gives it a fraction as its generation. If a thread submitted it, only workers' clients want it. In a cluster inside the client's process, which shares one client, a task's new thread is given the task's key, so Dask marks its subtasks too. | Annotations need saltpan in the submitter. Asking only the scheduler misses a subtask that runs on after its parent has failed. |
 | An actor | Its worker has actors, and the thread is no ordinary task's. | An actor is not told who calls it, so the client's calls need keys too. |
 | `Client.run` (DAT25) | Dask's `run` is on the stack, or this is one of a worker's background coroutines. | Like an actor it is not told who calls it, so the client's calls need keys too. |
-| A detached program, and a program's subtask (DAT25) | `DASK_CLIENT_NAME`, which a worker or its program sets when it imports saltpan. Dask then names their clients like a worker's, so the rule for subtasks holds. | A worker in the user's own process sets nothing, since the variable would outlast the cluster. The C library does not read it yet (DAT34). |
+| A detached program, and a program's subtask (DAT25) | `DASK_CLIENT_NAME`, which a worker or its program sets when it imports saltpan. Dask then names their clients like a worker's, so the rule for subtasks holds. | A worker in the user's own process sets nothing, since the variable would outlast the cluster. |
 | A program | An ancestor holds a worker's `.dirlock` file open. | The variable alone needs saltpan in the worker, and `env={}` sheds it. `/proc/PID/task/TID/children` would tell a task's child from the client's where both share a process, but not every kernel has it. |
 
 These read Dask's internals. `test_rerun_tasks.py` fails if those change.

@@ -103,10 +103,7 @@ def may_be_in_an_actor() -> bool:
 
 def is_in_a_workers_program() -> bool:
     """Whether a task may have started this process, and its user has not allowed repeats."""
-    is_marked = os.environ.get(_MARK[0]) == _MARK[1] and not has_a_worker()
-    return _native.may_be_repeated_by_dask() or (
-        is_marked and os.environ.get("SALTPAN_ALLOW_REPEATS") != "1"
-    )
+    return _native.may_be_repeated_by_dask()
 
 
 def is_out_of_band() -> bool:

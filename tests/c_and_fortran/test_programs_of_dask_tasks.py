@@ -3,7 +3,6 @@
 import subprocess
 
 import distributed
-import pytest
 
 from standins import COMMAND
 
@@ -43,7 +42,6 @@ def test_a_tasks_program_is_refused_its_append(stand_ins, pool, public_dir):
     assert len(array) == 2
 
 
-@pytest.mark.open_bug("DAT34")
 def test_a_program_with_a_workers_mark_is_refused_its_append(stand_ins, pool, public_dir):
     """It has the environment of a task's child, but no longer descends from the worker."""
     pool.create("a", 0, "u1")

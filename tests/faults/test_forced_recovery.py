@@ -72,6 +72,7 @@ def test_every_call_that_shows_or_changes_data_waits_until_its_user_accepts(star
         with pytest.raises(saltpan.InDoubt, match=r"made after 20\d\d-.*`saltpan doubts accept`"):
             once_available(call)
     assert "`saltpan doubts accept`" in " ".join(stand_ins.status()["problems"])
+    assert "answers" in stand_ins.command("ping").stdout
 
     stand_ins.command("down")
     stand_ins.up()

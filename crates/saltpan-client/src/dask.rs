@@ -2,18 +2,21 @@
 //!
 //! A task's child gets the same environment as any other, and its worker may never have loaded
 //! saltpan. But every worker holds the lock file of its scratch folder open, and `/proc` shows that.
+//! One that has imported saltpan also sets a variable, which marks the programs that detach from it.
 
 use std::fs;
 use std::path::Path;
 
 use crate::per_process::PerProcess;
 
-/// Whether this process descends from a Dask worker, and its user has not said that a repeat of its
+/// Whether this process was started under a Dask worker, and its user has not said that a repeat of its
 /// appends and updates does no harm.
 pub fn may_be_repeated_by_dask() -> bool {
     static IS_DESCENDANT: PerProcess<bool> = PerProcess::new();
     let ancestors = || std::iter::successors(Some(std::os::unix::process::parent_id()), parent_of);
-    *IS_DESCENDANT.get(|_| true, || ancestors().any(has_a_worker))
+    let is_marked = std::env::var_os("DASK_CLIENT_NAME").is_some_and(|it| it == "worker-saltpan");
+    (*IS_DESCENDANT.get(|_| true, || ancestors().any(has_a_worker))
+        || (is_marked && !has_a_worker(std::process::id())))
         && std::env::var_os("SALTPAN_ALLOW_REPEATS").is_none_or(|it| it != "1")
 }
 

@@ -49,7 +49,8 @@ pub fn ping(target: &Target) -> Result<()> {
         Ok(_)
         | Err(
             Error { kind: ErrorKind::NotFound, reason: None, .. }
-            | Error { kind: ErrorKind::PermissionDenied, .. },
+            | Error { kind: ErrorKind::PermissionDenied, .. }
+            | Error { reason: Some(saltpan_client::Reason::InDoubt), .. },
         ) => {}
         Err(error) => return Err(error.into()),
     }
