@@ -183,6 +183,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [trial-of-groups](trial-of-groups.md) | Could a fresh tester make groups, restores, delayed writes or exports lose, mislabel or leak data? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
 | [last-reading](last-reading.md) | What did one more reading and trial find, after every checker had passed? |
+| [quick-ci](quick-ci.md) | How is every test run in twenty minutes? |
+| [tests-changed-for-the-rules](tests-changed-for-the-rules.md) | Are the tests that the new rules changed as strict as before? |
 | [less-source](less-source.md) | What can be removed, and what makes CI slow? |
 | [search-trial](search-trial.md) | Can a newcomer find ten mechanisms by searching for their usual names? |
 
