@@ -8,7 +8,7 @@ import sys
 import numpy as np
 import pytest
 
-from standins import COMMAND
+from standins import COMMAND, wait_until
 from transfer.test_mount_failures import FROM_FILE, VALUES, create
 
 PIPES = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
@@ -100,3 +100,26 @@ def test_a_failed_read_fails_a_command_that_hides_it(start_pool, tmp_path, is_lo
     else:
         assert (server.returncode, printed) == (0, "280\n")
     assert os.listdir(tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    ("killed", "hidden"),
+    [(3, "cat bay/*.npy"), (0, "echo bay/*"), (0, "test -e bay.nc"), (None, "cat missing")],
+    ids=["open", "listing", "look-up", "control"],
+)
+def test_any_failed_call_fails_a_command_that_hides_it(start_pool, tmp_path, killed, hidden):
+    """RUN32."""
+    stand_ins = start_pool(4)
+    create(stand_ins.connect(3), scratch=True)
+    script = ["sh", "-c", f'cd "$0"; echo; read _; {hidden} >/dev/null; true', tmp_path]
+    command = [COMMAND, "exec", "--node", "0", "--", COMMAND, "mount", tmp_path, "--", *script]
+    env = stand_ins.env | {"SALTPAN_RESTART_WAIT": "1"}
+    with subprocess.Popen(command, env=env, text=True, **PIPES) as server:
+        server.stdout.readline()
+        if killed is not None:
+            stand_ins.kill(killed, wipe=True)
+        if killed == 3:
+            wait_until(lambda: stand_ins.status()["lost_bytes"], "the loss is known")
+        errors = server.communicate("\n")[1]
+    is_refused = "do not use this command's results" in errors
+    assert (server.returncode, is_refused) == (killed is not None,) * 2, errors

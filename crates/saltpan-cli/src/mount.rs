@@ -33,7 +33,7 @@ pub struct MountArgs {
     /// Wait for the end of standard input, and then take over the FUSE device on standard output
     #[arg(long, hide = true)]
     standby: bool,
-    /// Mount only while this command runs, and fail if a read fails, even if the command hides that
+    /// Mount only while this command runs, and fail after any I/O error, even if the command hides that
     #[arg(last = true, conflicts_with = "foreground")]
     command: Vec<OsString>,
 }
@@ -99,7 +99,7 @@ fn serve(target: &Target, dir: &Path) -> Result<()> {
     Ok(mount.serve()?)
 }
 
-/// Serves the mount while a command runs, and exits with its status if every read was answered.
+/// Serves the mount while a command runs, and exits with its status if it was given no I/O error.
 /// This process is the server, so the death of the mount is a failure of the command line.
 fn serve_command(target: &Target, dir: &Path, command: &mut Command) -> Result<()> {
     let pool = target.connect_as_program()?;

@@ -64,6 +64,18 @@ impl Filesystem {
         }
     }
 
+    /// Shells and `glob` take a failed look-up, listing or open for a missing file, so the watch is told.
+    fn errno(&self, error: Error) -> Errno {
+        match error.kind {
+            ErrorKind::NotFound => Errno::ENOENT,
+            ErrorKind::PermissionDenied => Errno::EACCES,
+            _ => {
+                self.watch.failure.get_or_init(|| error.clone());
+                failure(&error)
+            }
+        }
+    }
+
     fn inode(&self, number: INodeNo) -> Result<Inode, Errno> {
         self.inodes.lock().get(number).ok_or(Errno::ESTALE)
     }
@@ -71,11 +83,11 @@ impl Filesystem {
     fn find(&self, folder: INodeNo, entry: &OsStr, thread: u32) -> Result<FileAttr, Errno> {
         let found =
             self.names.find(&self.inode(folder)?.place, entry.to_str().ok_or(Errno::ENOENT)?);
-        let place = found.map_err(errno)?.ok_or(Errno::ENOENT)?;
+        let place = found.map_err(|it| self.errno(it))?.ok_or(Errno::ENOENT)?;
         let file = (place.form != Form::Folder).then(|| File::open(&self.names, &place));
         let file = match file.transpose() {
             Err(Error { kind: ErrorKind::PermissionDenied, .. }) => None,
-            file => file.map_err(errno)?,
+            file => file.map_err(|it| self.errno(it))?,
         };
         Ok(self.inodes.lock().look_up(place, file, thread))
     }
@@ -87,7 +99,7 @@ impl Filesystem {
             // It cannot be read, or its program was suspended after the lookup. The kernel answers
             // `ESTALE` by looking the name up again.
             None => {
-                let newest = File::open(&self.names, &place).map_err(errno)?;
+                let newest = File::open(&self.names, &place).map_err(|it| self.errno(it))?;
                 self.inodes.lock().reopen(number, newest).ok_or(Errno::ESTALE)?
             }
         };
@@ -95,12 +107,13 @@ impl Filesystem {
         if place.form == Form::Dataset && !self.watch.is_guarded.load(Ordering::SeqCst) {
             return Err(Errno::EACCES);
         }
-        let reads = WholeReads::of(&file, thread).map_err(errno)?;
+        let reads = WholeReads::of(&file, thread).map_err(|it| self.errno(it))?;
         Ok(Opened::File(place.form, file, reads.into()))
     }
 
     fn open_folder(&self, number: INodeNo) -> Result<Opened, Errno> {
-        let entries = self.names.entries(&self.inode(number)?.place).map_err(errno)?;
+        let entries =
+            self.names.entries(&self.inode(number)?.place).map_err(|it| self.errno(it))?;
         let dots = [".", ".."].map(|name| (name.into(), Form::Folder));
         Ok(Opened::Folder(dots.into_iter().chain(entries).collect()))
     }
@@ -236,14 +249,6 @@ impl fuser::Filesystem for Filesystem {
         reply: ReplyEmpty,
     ) {
         self.close(handle, reply);
-    }
-}
-
-fn errno(error: Error) -> Errno {
-    match error {
-        Error { kind: ErrorKind::NotFound, .. } => Errno::ENOENT,
-        Error { kind: ErrorKind::PermissionDenied, .. } => Errno::EACCES,
-        error => failure(&error),
     }
 }
 

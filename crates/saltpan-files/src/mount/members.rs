@@ -3,7 +3,8 @@
 use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 use serde_json::Value;
 
-use super::names::{Form, Place, join, parent};
+use super::names::{Form, Place};
+use super::paths::{join, parent};
 use crate::classic::{Declared, last_part};
 
 /// Whether a listing's lengths are of one version. They are once it has been pinned.

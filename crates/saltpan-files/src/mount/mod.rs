@@ -7,6 +7,7 @@ mod inodes;
 mod lingering;
 mod members;
 mod names;
+mod paths;
 mod read_ahead;
 mod snapshot_names;
 mod standby;
@@ -36,7 +37,7 @@ pub struct Watch {
     /// Whether the death of this process would be noticed, by a standby or as a command's failure.
     /// netCDF files open only while this is set.
     pub is_guarded: AtomicBool,
-    /// Why the first read failed, if one has.
+    /// The cause of the first I/O error that a program has been given.
     pub failure: OnceLock<Error>,
 }
 

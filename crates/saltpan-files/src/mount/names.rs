@@ -9,6 +9,7 @@ use saltpan_client::{
     SnapshotSummary,
 };
 
+use super::paths::{join, parent};
 use super::snapshot_names::SnapshotNames;
 use crate::classic::last_part;
 
@@ -69,14 +70,6 @@ impl Claim {
         let reader = rustix::process::geteuid().as_raw();
         (self.owner != reader, self.position) < (other.owner != reader, other.position)
     }
-}
-
-pub(super) fn join(group: &str, part: &str) -> String {
-    if group.is_empty() { part.into() } else { format!("{group}/{part}") }
-}
-
-pub(super) fn parent(name: &str) -> &str {
-    name.rsplit_once('/').map_or("", |(parent, _)| parent)
 }
 
 /// None for a name that nothing has, or that nothing may have.
