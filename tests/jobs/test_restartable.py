@@ -212,6 +212,25 @@ def test_an_mpi_program_is_not_given_worlds_of_one(stand_ins, monkeypatch, ranks
     assert ("cannot start an MPI program" in errors) != runs
 
 
+@pytest.mark.parametrize("family", ["mpich", "openmpi"])
+@pytest.mark.parametrize("has_mpiexec", [False, True])
+def test_mpi_makes_no_world_of_one_without_the_preloaded_library(
+    stand_ins, tmp_path, family, has_mpiexec
+):
+    """RUN28."""
+    source, program = tmp_path / "job.c", tmp_path / "job"
+    source.write_text('int main() { MPI_Init(0, 0); puts("ran"); return MPI_Finalize(); }')
+    headers = ["-include", "mpi.h", "-include", "stdio.h"]
+    subprocess.run([f"mpicc.{family}", *headers, source, "-o", program], check=True)
+    start = [f"mpiexec.{family}", "-n", 1] * has_mpiexec
+    # Two of Open MPI's launchers that start at once can fail to make their common folder.
+    script = 'export TMPDIR="$0/$SALTPAN_RANK" LD_PRELOAD=; mkdir "$TMPDIR"; exec "$@"'
+    as_root = {"OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
+    with launched(stand_ins, 2, ["sh", "-c", script, tmp_path, *start, program], **as_root) as job:
+        printed, errors = job.communicate(timeout=120)
+    assert (job.returncode == 0, printed.count("ran")) == (has_mpiexec, 2 * has_mpiexec), errors
+
+
 def test_an_mpi_program_under_slurm_may_be_restartable(stand_ins, pool):
     pytest.importorskip("mpi4py")
     code = "from mpi4py import MPI\n"

@@ -19,6 +19,10 @@ use crate::target::{self, Target};
 const TICK_PER_NODE: Duration = Duration::from_millis(2);
 const TICKS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(1));
 
+/// With these, `MPI_Init` of MPICH and of Open MPI 4 looks for a launcher that is not there, and fails,
+/// where each rank would be a world of one. That needs no preloaded library. `mpiexec` overrides them.
+const NO_MPI_LAUNCHER: [&str; 2] = ["PMI_PORT", "OMPI_MCA_orte_local_daemon_uri"];
+
 /// A node on which this process starts ranks.
 #[derive(Clone)]
 pub struct Site {
@@ -126,6 +130,9 @@ impl Launch {
         // Each rank has its own log of files, and none has the launcher's place in an MPI job.
         for name in MPI_RANK_VARIABLES.into_iter().chain([FILE_LOG_VARIABLE]) {
             command.env_remove(name);
+        }
+        if self.args.ranks > 1 {
+            command.envs(NO_MPI_LAUNCHER.map(|name| (name, "saltpan-run-is-no-mpiexec")));
         }
         // Output to a pipe would be held back, and lost if the rank is killed.
         command.env("PYTHONUNBUFFERED", "1").env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
