@@ -53,7 +53,7 @@ In each, a right and a wrong program make the same calls. `--restart-every` with
 
 | Remainder | The right program | The wrong one |
 |---|---|---|
-| Clocks, the environment, the network, libraries' globals, the inputs of C and Fortran | Prints the time, or reads the host's name | Seeds its model with it |
+| Clocks, the environment, the network, libraries' globals | Prints the time, or reads the host's name | Seeds its model with it |
 | Something outside the job has replaced an output by one at least as long | Put back a copy | Made it anew |
 | A process sheds the environment, or is linked statically | Is no part of the job | Is |
 

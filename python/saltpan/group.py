@@ -35,8 +35,7 @@ class Group(Node[_native.GroupInfo]):
         listing = self._client._connection().list_tree(self._live_name(), False)
         nodes = [(it.position, it.name) for each in (listing.arrays, listing.groups) for it in each]
         names = [name for _, name in sorted(nodes) if name.rpartition("/")[0] == self.name]
-        note_names(self.name, names)
-        return names
+        return note_names(self._client._connection(), self.name, names)
 
     def __repr__(self) -> str:
         note = "" if self.version is None else f" at version {self.version}"

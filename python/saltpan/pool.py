@@ -19,7 +19,7 @@ from saltpan import _access, _dask, _encoding, _html, _native
 from saltpan._client import Client
 from saltpan._fencing import unless_given_up
 from saltpan._node import Pin
-from saltpan._restarts.listings import note_names
+from saltpan._restarts.listings import note_lookup, note_names
 from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
 from saltpan.account import Account
@@ -170,23 +170,24 @@ class Pool(Client):
 
     def open(self, name: str) -> Array:
         """The array of this name."""
+        note_lookup(self._connection(), name)
         return Array(self, self._connection().open(name))
 
     def open_group(self, name: str) -> Group:
         """The group of this name."""
-        return Group(self, self._connection().open_group(_checked_name(name).rstrip("/")))
+        name = _checked_name(name).rstrip("/")
+        note_lookup(self._connection(), name)
+        return Group(self, self._connection().open_group(name))
 
     def list(self, prefix: str = "") -> builtins.list[str]:
         """The sorted names of the array `prefix`, or of the arrays under it; by default, of all."""
         names = [info.name for info in self._arrays(prefix, with_attrs=False)]
-        note_names(prefix, names)
-        return names
+        return note_names(self._connection(), prefix, names)
 
     def list_groups(self, prefix: str = "") -> builtins.list[str]:
         """The sorted names of the group `prefix` and of the groups under it; by default, of all."""
         names = [info.name for info in self._tree(prefix, with_attrs=False).groups]
-        note_names(prefix, names)
-        return names
+        return note_names(self._connection(), prefix, names)
 
     def delete(self, name: str, *, recursive: bool = False) -> None:
         """Delete an array or an empty group. Open views and snapshots stay readable.

@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 from saltpan import _native
 from saltpan._masks import hides_values
 from saltpan._repeatable import repeatable
-from saltpan._restarts import files, snapshots
+from saltpan._restarts import files, snapshots, stdin
 from saltpan._restarts.stack import Maker, Stack
 from saltpan._restarts.variables import Variables
 from saltpan._team_messages import exchange
@@ -189,8 +189,9 @@ class Team:
         """Say that the answer does not depend on what one step leaves in these variables.
 
         A restart raises `NotRepeatable` if steps have changed a variable that may be read again.
-        This exempts timers, caches and work buffers. A name stands for every variable or attribute
-        that is so called: `"self.elapsed"` and `"elapsed"` mean the same. Call it before the loop.
+        This exempts timers, caches, work buffers, and pools of workers that keep nothing. A name
+        stands for every variable or attribute that is so called: `"self.elapsed"` and `"elapsed"`
+        mean the same. Call it before the loop.
         """
         if not all(isinstance(name, str) for name in names):
             raise TypeError('give the variables\' names, as in team.transient("elapsed")')
@@ -217,6 +218,7 @@ class Team:
         snapshots.describe()
         read = files.enter_loop() if self._native.may_be_restarted() else files.Stretch({})
         has_run = self._native.begin_loop(_connection(), count, stack.identity() if stack else 0)
+        watches_stdin = bool(stack and self._variables and "stdin" not in self._variables.transient)
         is_committed = False
 
         def finish(frame: FrameType) -> None:
@@ -242,7 +244,8 @@ class Team:
                 at_start = self._state.dumps() if is_interactive else None
                 try:
                     self._state.values.is_in_step = True
-                    yield step
+                    with stdin.withheld(watches_stdin):
+                        yield step
                 finally:
                     step._finish, self._state.values.is_in_step = None, False
                     self._hand_over_state()

@@ -86,6 +86,37 @@ def test_a_unit_that_each_step_closes_and_the_log_keep_the_steps_lines(stand_ins
     assert stand_ins.command("job", "rows", "--log").stdout == "step 1\nstep 2\nstep 3\nstep 4\n"
 
 
+@pytest.mark.parametrize("action", ["", ", action='read'"], ids=["by default", "only to read"])
+@pytest.mark.parametrize("saved", ["2", "1"], ids=["edited", "control"])
+def test_a_file_that_is_read_before_the_loop_is_an_input(stand_ins, public_dir, action, saved):
+    body = f"""
+        open (10, file="rate"{action})
+        read (10, *) step
+        close (10)
+        inquire (file="go", exist=may_go_on)
+        call saltpan_steps(team, 2)
+        do while (saltpan_next_step(team, step))
+          open (10, file="forcing", action="read")
+          close (10)
+          print *, step
+          if (step == 2 .and. .not. may_go_on) call kill(getpid(), 9)
+        end do
+        call saltpan_once(team)
+        do while (saltpan_next_step(team, step))
+        end do
+    """
+    command = ["sh", "-c", 'exec "$1" >>"$0"', public_dir / "log", *built(public_dir, body)]
+    name, endings = secrets.token_hex(4), []
+    for run, rate in enumerate(["1", saved]):
+        (public_dir / "rate").write_text(rate + "\n")
+        (public_dir / "forcing").write_text(str(run))
+        with restartable(stand_ins, 1, command, "--name", name) as job:
+            errors = job.communicate(timeout=120)[1]
+        endings.append((job.returncode == 0, '/rate" outside its steps' in errors))
+        (public_dir / "go").touch()
+    assert endings == [(False, False), (saved == "1", saved != "1")], errors
+
+
 CXX = """
 #include <filesystem>
 #include <fstream>

@@ -136,6 +136,80 @@ def test_a_job_whose_inputs_are_the_same_is_carried_on(stand_ins, pool, case):
     assert "cannot be restarted" not in trial.warnings
 
 
+@pytest.mark.parametrize(
+    "look",
+    [
+        "x = home + '/made/a' in pool",
+        "x = home + '/made/a' in pool.list()",
+        "x = home + '/made' in pool.list_groups(home)",
+        "try: x = len(pool.open(home + '/made/a').name) > 0\nexcept saltpan.NotFound: x = 0",
+        "try: x = bool(pool.open_group(home + '/made'))\nexcept saltpan.NotFound: x = 0",
+    ],
+    ids=["in the pool", "in a listing", "in the groups", "open", "open_group"],
+)
+def test_a_name_that_a_step_makes_is_not_looked_up_again(stand_ins, pool, look):
+    """RUN20. The step that has made it may never have committed."""
+    [trial] = trials(stand_ins, adding(look, "pool.create(home + '/made/a', 1); moment()", "x"))
+    assert len(trial.refusals()) == len(trial.endings)
+    assert all("/made" in it for it in trial.refusals())
+
+
+@pytest.mark.parametrize(
+    "before",
+    [
+        "if home not in pool: pool.create(home, 1)",
+        "for step in team.once(): pool.create(home, 1)\nassert home in pool",
+        "assert 'not a//name' not in pool and home not in pool",
+        "if home in pool:\n with team.repeatable(): pool.delete(home)\nassert home not in pool",
+    ],
+    ids=["made", "made by an earlier loop", "never made", "cleared"],
+)
+def test_a_job_may_make_or_clear_what_it_has_looked_up(stand_ins, pool, before):
+    body = "pool.create(home, 1)" * ("delete" in before)
+    assert trials(stand_ins, adding(before, body, "1"))[0].refusals() == []
+
+
+@pytest.mark.open_bug("RUN21")
+@pytest.mark.parametrize(
+    "look",
+    ["os.path.exists(out)", "out in os.listdir()", "not os.system('test -e ' + out)"],
+    ids=["exists", "in the working folder", "test"],
+)
+def test_a_file_that_a_step_makes_is_not_looked_up_again(stand_ins, pool, look):
+    trials(stand_ins, adding(f"out = home + '.npy'; x = {look}", "np.save(out, 1)", "x"))[
+        0
+    ].refusals()
+
+
+@pytest.mark.parametrize(
+    "start",
+    [
+        "x = os.path.exists(sys.argv[2])",
+        "x = name + '/new' in pool; pool.create(name + '/new', 1)",
+        "team.transient('workers'); x = 0; workers = multiprocessing.Pool(1)",
+    ],
+    ids=["file", "name that it makes itself", "worker"],
+)
+def test_a_tested_restart_shows_a_look_or_a_worker_that_matters(stand_ins, pool, tmp_path, start):
+    code = f"""
+        import multiprocessing
+        name, calls, workers = sys.argv[1], [], None
+        def count():
+            calls.append(1)
+            return len(calls)
+        {start}
+        u = pool.create(name + "/u", 2, "i8")
+        for step in team.steps(2):
+            Path(sys.argv[2]).write_text("restart")
+            with step.transaction(u.write(step.number)) as (y,):
+                y[...] = workers.apply(count) if workers else x
+    """
+    for name, options in ("a", []), ("b", []), ("c", ["--restart-every", 1]):
+        with restartable(stand_ins, 1, [*python(code), name, tmp_path / name], *options) as job:
+            job.finish()
+    assert [stand_ins.command("diff", "a", it, check=False).returncode for it in "bc"] == [0, 1]
+
+
 @pytest.mark.parametrize("is_changed", [True, False], ids=["changed", "control"])
 def test_a_snapshot_that_another_rank_took_is_an_input(stand_ins, pool, tmp_path, is_changed):
     rate, mark = pool.create("rate", 1), tmp_path / "mark"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from jobs.launching import python, restartable
+from jobs.launching import launched, python, restartable
 from jobs.restarting import first_refusal, trials
 from jobs.test_variables import ARRAYS, GROW, adding
 from standins import COMMAND
@@ -138,3 +138,123 @@ def test_a_ranks_script_uses_the_pool_only_repeatably(stand_ins, pool):
     with restartable(stand_ins, 1, ["sh", "-c", script, COMMAND]) as job:
         errors = job.communicate(timeout=120)[1]
     assert (job.returncode, errors.count("has not joined"), pool.list()) == (0, 2, ["n"]), errors
+
+
+LATE_PART = """
+    import concurrent.futures, multiprocessing
+    u, began, may_end = pool.create("u", 4), multiprocessing.Event(), multiprocessing.Event()
+    def work(batch):
+        with pool.transaction({part}, batch=batch) as (y,):
+            y[:] = 7
+            began.set()
+            may_end.wait()
+            {last}
+    with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as workers:
+        try:
+            for step in team.once():
+                with step.transaction(u.write(np.s_[:2])) as (y,):
+                    y[:] = 7
+                done = workers.submit(work, step.batch)
+                began.wait()
+                {wait}
+        finally:
+            may_end.set()
+"""
+
+
+@pytest.mark.parametrize(
+    ("start", "part"),
+    [
+        (launched, "u.write(np.s_[2:])"),
+        (restartable, "u.update(np.s_[2:])"),
+        pytest.param(launched, "u.append(1)", marks=pytest.mark.open_bug("RUN34")),
+    ],
+)
+def test_a_step_does_not_commit_without_a_workers_open_part(stand_ins, pool, start, part):
+    """RUN34."""
+    with start(stand_ins, 1, python(LATE_PART.format(part=part, last="", wait=""))) as job:
+        errors = job.communicate(timeout=120)[1]
+    assert (job.returncode, "still open in another process" in errors) == (1, True), errors
+    assert not pool.open("u")[:].any()
+
+
+@pytest.mark.parametrize(("last", "written"), [("", 7), ("raise KeyError", 0)])
+def test_a_workers_part_that_has_ended_or_failed_lets_the_step_commit(
+    stand_ins, pool, last, written
+):
+    code = LATE_PART.format(
+        part="u.write(np.s_[2:])", last=last, wait="may_end.set(), done.exception()"
+    )
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+    assert pool.open("u")[:].tolist() == [7, 7, written, written]
+
+
+CAT = "subprocess.Popen(['cat', 'forcing.txt'], stdout=subprocess.PIPE)"
+KEPT = {
+    "Pool": ("multiprocessing.Pool(1)", "kept.apply(abs, [1])"),
+    "executor": ("concurrent.futures.ProcessPoolExecutor(1)", "kept.submit(abs, 1).result()"),
+    "Popen": (CAT, "int(kept.stdout.readline())"),
+    "pipe": (CAT + ".stdout", "int(kept.readline())"),
+    "os.popen": ("os.popen('cat forcing.txt')", "int(kept.readline())"),
+}
+IMPORTS = "import concurrent.futures, multiprocessing, subprocess\n"
+
+
+def keeping(stand_ins, tmp_path, case: str, first: str, again: str = "") -> tuple[int, str]:
+    """The status and the errors of a job that uses a worker or a pipe, and is restarted."""
+    (tmp_path / "forcing.txt").write_text("1\n2\n")
+    made, used = KEPT[case]
+    code = f"""{IMPORTS}os.chdir({str(tmp_path)!r})
+kept = {made}
+{first}
+for step in team.steps(2):
+    {again and "kept = " + made}
+    step.log(str({used}))
+"""
+    with restartable(stand_ins, 1, python(code), "--restart-every", 1) as job:
+        errors = job.communicate(timeout=120)[1]
+    return job.returncode, errors
+
+
+@pytest.mark.parametrize("case", KEPT)
+def test_a_worker_or_a_pipe_that_outlives_a_step_is_not_started_afresh(stand_ins, tmp_path, case):
+    """RUN22, RUN23."""
+    status, errors = keeping(stand_ins, tmp_path, case, "")
+    assert (status != 0, 'team.transient("' in errors, "`kept" in errors) == (True,) * 3, errors
+
+
+@pytest.mark.parametrize(
+    ("case", "first", "again"),
+    [
+        ("Pool", "team.transient('kept')", ""),
+        ("executor", "team.transient('kept')", ""),
+        ("executor", "", "yes"),
+        ("Popen", "", "yes"),
+    ],
+)
+def test_workers_that_keep_nothing_or_start_in_each_step_are_carried_on(
+    stand_ins, tmp_path, case, first, again
+):
+    status, errors = keeping(stand_ins, tmp_path, case, first, again)
+    assert (status, "cannot be restarted" in errors) == (0, False), errors
+
+
+@pytest.mark.parametrize(
+    ("before", "value", "is_refused"),
+    [
+        ("", "input()", True),
+        ("", "next(sys.stdin)", True),
+        ("", "sys.stdin.buffer.readline()", True),
+        ("given = sys.stdin", "given.readline()", True),
+        ("lines = sys.stdin.readlines()", "lines[step.number]", False),
+        ("team.transient('stdin')", "input()", False),
+    ],
+)
+def test_steps_do_not_read_standard_input(stand_ins, before, value, is_refused):
+    """RUN22."""
+    code = f"{before}\nfor step in team.steps(2): step.log(str({value}))"
+    command = ["sh", "-c", 'seq 2 | "$@"', "sh", *python(code)]
+    with restartable(stand_ins, 1, command, "--restart-every", 1) as job:
+        errors = job.communicate(timeout=120)[1]
+    assert (job.returncode != 0, "team.transient(" in errors) == (is_refused,) * 2, errors

@@ -145,8 +145,9 @@ unsafe extern "C" fn saltpan_open(
 ) -> c_int {
     status(|| {
         // SAFETY: the header's contract.
-        let name = unsafe { text(name, "name") }?;
-        required(array, "array")?.write(Array::handle(required(pool, "pool")?.open(name)?));
+        let (name, pool) = (unsafe { text(name, "name") }?, required(pool, "pool")?);
+        saltpan_team::note_lookup(pool, name);
+        required(array, "array")?.write(Array::handle(pool.open(name)?));
         Ok(())
     })
 }

@@ -185,7 +185,11 @@ extern "C" fn saltpan_declare_restartable(team: Option<&Team>) -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_steps(team: Option<&Team>, count: i64) -> c_int {
-    status(|| required(team, "team")?.begin_loop(None, unsigned(count, "count")?, 0).map(drop))
+    status(|| {
+        let (team, count) = (required(team, "team")?, unsigned(count, "count")?);
+        team::note_input_files();
+        team.begin_loop(None, count, 0).map(drop)
+    })
 }
 
 #[unsafe(no_mangle)]
@@ -198,6 +202,9 @@ extern "C" fn saltpan_next_step(team: Option<&Team>, number: Out<i64>) -> c_int 
     status(|| {
         let (team, number) = (required(team, "team")?, required(number, "number")?);
         let step = team.next_step()?;
+        if step.is_none() {
+            team::forget_input_files();
+        }
         *BATCH.lock().unwrap_or_else(PoisonError::into_inner) =
             step.map(|step| c_string(&step.batch.to_string()));
         number.write(step.map_or(-1, |step| step.number.cast_signed()));
@@ -218,7 +225,7 @@ unsafe extern "C" fn saltpan_step_log(team: Option<&Team>, line: *const c_char) 
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_finish(team: Option<&Team>) -> c_int {
-    status(|| required(team, "team")?.finish())
+    status(|| required(team, "team")?.finish().map(|()| team::forget_input_files()))
 }
 
 #[unsafe(no_mangle)]

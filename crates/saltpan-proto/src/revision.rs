@@ -23,6 +23,8 @@ pub struct Revision {
     pub umask: Option<u16>,
     /// Only for a batch's commit, and only beside edits that create something.
     pub moved_bytes: Vec<MovedBytes>,
+    /// Only for a batch's commit: none of its parts still holds or awaits locks of its own.
+    pub has_no_open_part: bool,
 }
 
 /// Replaces the first rows of an array with all the bytes of a hidden one, written or not, and

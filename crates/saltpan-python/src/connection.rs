@@ -102,6 +102,11 @@ impl Connection {
         waiting(py, || self.pool.open_group(name)).map(Into::into)
     }
 
+    /// The program's own code looks up a name, which makes that an input of a restartable job.
+    fn note_lookup(&self, name: &str) {
+        saltpan_team::note_lookup(&self.pool, name);
+    }
+
     fn list(&self, py: Python<'_>, prefix: &str, with_attrs: bool) -> PyResult<Vec<ArrayInfo>> {
         let listing = waiting(py, || self.pool.list_tree(prefix, with_attrs))?;
         Ok(listing.arrays.into_iter().map(Into::into).collect())

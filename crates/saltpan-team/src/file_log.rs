@@ -68,6 +68,8 @@ pub struct FileEvent {
     pub is_repeatable: bool,
     /// Whether the file was opened only to append, and by the rank's script or a child.
     pub is_script_append: bool,
+    /// The process that did it.
+    pub pid: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -279,5 +281,5 @@ fn parse(record: &[u8], depths: &BTreeMap<u32, u32>, has_joined: bool) -> Option
     let is_followed = !is_of_the_system(path.as_os_str().as_bytes());
     let is_script_append = kind == FileUse::Append && !(has_joined && pid == std::process::id());
     let kind = kind.general();
-    is_followed.then_some(FileEvent { kind, path, before, is_repeatable, is_script_append })
+    is_followed.then_some(FileEvent { kind, path, before, is_repeatable, is_script_append, pid })
 }

@@ -6,7 +6,7 @@
 //!
 //! Only a job that the user has called restartable is started again (`environment`). In all its
 //! processes, the `guard` refuses changes to the pool that a restart would make twice, and `outputs` does
-//! so for files. A restart must also read the same (`overtaking`, `pins`, `inputs`), enter the same loops
+//! so for files. A restart must also read the same (`overtaking`, `pins`, `inputs`, `lookups`, `input_files`), enter the same loops
 //! (`trail`), find the same arrays (`targets`), and have the same [`Variables`].
 
 mod channel;
@@ -16,7 +16,9 @@ mod exit;
 mod fence;
 mod file_log;
 mod guard;
+mod input_files;
 mod inputs;
+mod lookups;
 mod open_files;
 mod outputs;
 mod overtaking;
@@ -47,7 +49,9 @@ pub use self::guard::{
     admit_read, begin_repeatable, end_repeatable, guard_process, note_attribute_change, note_input,
     note_own_input, note_pin, watches_inputs,
 };
+pub use self::input_files::{forget_input_files, note_input_files};
 pub use self::inputs::{Pinned, set_pinned};
+pub use self::lookups::note_lookup;
 pub use self::outputs::take_file_events;
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;

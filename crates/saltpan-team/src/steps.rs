@@ -18,7 +18,7 @@ use crate::record::{Fence, Phase, Record};
 use crate::requeue::Run;
 use crate::trail::Trail;
 use crate::undo::UndoLogs;
-use crate::{exit, file_log, guard, outputs, step_log};
+use crate::{exit, file_log, guard, lookups, outputs, step_log};
 use saltpan_client::process::WaitLimit;
 use saltpan_client::{
     Error, ErrorKind, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId,
@@ -341,7 +341,9 @@ impl Steps {
         if count > 0 && self.is_restartable {
             self.check_loop(channel.rank, has_run).map_err(|problem| self.refuse(&problem))?;
             let standing = (has_run, self.is_behind());
-            let compared = inputs::end_stretch(&channel.pool()?, self.loops - 1, standing);
+            let pool = channel.pool()?;
+            let compared = lookups::end_stretch()
+                .and_then(|()| inputs::end_stretch(&pool, self.loops - 1, standing));
             // The loop has been counted, so it cannot be entered again.
             let compared = compared.map_err(|it| self.refusal.insert(guard::report(it)).clone());
             if let Some(problem) = compared? {
@@ -569,14 +571,14 @@ impl Steps {
     }
 
     fn commit(&mut self, pool: &Pool, batch: &Transaction) -> Result<()> {
-        let mut revision = None;
+        // A worker's part that is still open would be left out.
+        let mut revision = Revision { has_no_open_part: true, ..Revision::default() };
         if let Some((fence, seen)) = self.fence {
             // The last attempt's last commit may have been decided before the restart, and have
             // become visible only after this attempt read the checkpoint.
-            let expected = vec![Expected { bytes: Some(seen), ..fence.condition() }];
-            revision = Some(Revision { expected, ..Revision::default() });
+            revision.expected.push(Expected { bytes: Some(seen), ..fence.condition() });
         }
-        let version = match batch.commit_revised(revision) {
+        let version = match batch.commit_revised(Some(revision)) {
             Err(Error { kind: ErrorKind::OutcomeUnknown(id), .. }) => match pool.outcome(id)? {
                 Outcome::Committed => pool.version()?,
                 Outcome::Refused => return Err(Error::refused("contact was lost")),

@@ -11,7 +11,7 @@ from typing import Any
 
 from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints
 from saltpan._restarts.flow import flow_of, outer_names
-from saltpan._restarts.stack import is_own
+from saltpan._restarts.modules import is_own
 from saltpan._team_state import attributes
 
 Use = tuple[str, str, str | None]

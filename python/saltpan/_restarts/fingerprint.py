@@ -43,6 +43,12 @@ _HANDLES = (
     *("matplotlib", "rich", "tqdm"),
 )
 """Modules whose objects stand for connections, locks or displays, and hold no results."""
+_OF_PROCESSES = (
+    "concurrent.futures.process.ProcessPoolExecutor",
+    "multiprocessing.connection.Connection",
+    "multiprocessing.pool.Pool",
+)
+"""Classes that stand for other processes, whose variables cannot be seen."""
 _OWN_ATTRIBUTES = frozenset(["dtype", "id", "name", "ndim", "node", "scratch"])
 _FILE_LIBRARIES = ("h5netcdf", "h5py", "netCDF4")
 
@@ -192,6 +198,8 @@ class Fingerprints:
             return value.cache_info().misses, self._digest(value.__wrapped__)
         if issubclass(kind, threading.local):
             return self._digest(vars(value))
+        if f"{kind.__module__}.{kind.__name__}" in _OF_PROCESSES:
+            raise _UnknownError
         if is_of_handles(kind.__module__) or issubclass(kind, property | weakref.ref):
             return None
         return self._other(value, kind)
@@ -377,6 +385,8 @@ def _position(file: Any) -> int | None:
     """How far a file has been read or written, if a restart would open it at its start again."""
     if not file.closed and file.seekable() and file.writable():
         file.flush()  # What a committed step has written must outlive the process.
+    if not file.closed and not file.seekable() and file.readable():
+        raise _UnknownError  # A pipe has a position, but does not tell it.
     if file.closed or not file.seekable() or "a" in str(getattr(file, "mode", "")):
         return None
     return None if getattr(file, "name", "") in ("<stdout>", "<stderr>") else int(file.tell())

@@ -1,4 +1,4 @@
-"""The listings, of folders and of the pool, that a job's own code makes outside its steps.
+"""The listings, of folders and of the pool, and the look-ups that a job makes outside its steps.
 
 A restart must find the same names. The working folder and the whole pool are left out unless there
 is a pattern, since logs and other jobs change them all the time.
@@ -13,24 +13,48 @@ from types import FrameType
 from typing import Any
 
 from saltpan import _native
+from saltpan._restarts.modules import is_own
 
 EVENTS = ("os.listdir", "os.scandir", "glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob")
-_GO_BETWEENS = ("glob", "iglob", "rglob", "iterdir", "walk", "_walk", "__iter__")
+_GO_BETWEENS = ("glob", "iglob", "rglob", "iterdir", "walk", "_walk", "__iter__", "__contains__")
 
 _of_folders: dict[str, list[str]] = {}
 """The paths in each since the last loop, by the words for it."""
 
 
-def note_names(prefix: str, names: Iterable[str]) -> None:
-    """The calling method gives these names of the pool."""
-    if prefix.strip("/") and _is_watched(sys._getframe(1).f_back):
+class _Searched(list[str]):
+    """A listing that is only asked for one name, which is a look-up."""
+
+    connection: _native.Connection
+
+    def __contains__(self, name: object) -> bool:
+        if isinstance(name, str):
+            self.connection.note_lookup(name)
+        return super().__contains__(name)
+
+
+def note_names(connection: _native.Connection, prefix: str, names: list[str]) -> list[str]:
+    """The calling method has found these names of the pool. It must return the result."""
+    caller = _watched_caller(sys._getframe(1).f_back)
+    if caller and _only_searches(caller):
+        searched = _Searched(names)
+        searched.connection = connection
+        return searched
+    if caller and prefix.strip("/"):
         _native.admit_read(what := f"the {sys._getframe(1).f_code.co_name} of {prefix!a}")
         _note(what, names)
+    return names
+
+
+def note_lookup(connection: _native.Connection, name: str) -> None:
+    """The calling method looks up a name of the pool."""
+    if _watched_caller(sys._getframe(1).f_back):
+        connection.note_lookup(name)
 
 
 def note_event(event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:
     """A folder is about to be listed. The event does not have the result, so it is listed twice."""
-    if not _is_watched(caller):
+    if not (caller := _watched_caller(caller)) or _only_searches(caller):
         return
     if event.startswith("os."):
         top, pattern = os.path.abspath(os.fsdecode(arguments[0] or ".")), "*"
@@ -58,15 +82,16 @@ def _note(what: str, names: Iterable[str]) -> None:
     _native.note_input(what, _native.hash_bytes(ascii(sorted(names)).encode(), 0))
 
 
-def _is_watched(caller: FrameType | None) -> bool:
-    """Whether the program itself lists, and does more than ask if one name is there."""
+def _watched_caller(caller: FrameType | None) -> FrameType | None:
+    """None if a restart may get another answer, or if a library has made the call for itself."""
     if not _native.watches_inputs():
-        return False
-    from saltpan._restarts.stack import is_own
-
+        return None
     while caller and not is_own(caller.f_globals.get("__name__")):
         caller = caller.f_back if caller.f_code.co_name in _GO_BETWEENS else None
-    if caller is None:
-        return False
+    return caller
+
+
+def _only_searches(caller: FrameType) -> bool:
+    """Whether it only asks if one name is in the listing."""
     following = (it for it in caller.f_code.co_code[caller.f_lasti + 2 :: 2] if it)
-    return next(following, None) != dis.opmap["CONTAINS_OP"]
+    return next(following, None) == dis.opmap["CONTAINS_OP"]

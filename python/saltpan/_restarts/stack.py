@@ -1,12 +1,10 @@
 """The frames that run a loop of steps: their variables, and which of those may still be read."""
 
-import functools
 import gc
 import inspect
 import itertools
 import random
 import sys
-import sysconfig
 from collections.abc import Collection, Iterator
 from datetime import date
 from pathlib import PurePath
@@ -19,6 +17,7 @@ from saltpan._native import hash_bytes
 from saltpan._node import Node
 from saltpan._restarts.fingerprint import is_of_handles
 from saltpan._restarts.flow import Flow, Reads, Site, Way, flow_of
+from saltpan._restarts.modules import is_own, namespace, own_modules, own_packages
 
 Key = tuple[str, ...]
 """A variable: its scope, its name, and any attributes."""
@@ -35,39 +34,6 @@ _SEVERAL = "several statements"
 
 _MAPPING_LIBRARIES = ("concurrent", "joblib", "multiprocessing", "numpy", "pandas", "xarray")
 _TUPLE_ITERATOR: type = type(iter(()))
-_STANDARD_LIBRARY = f"{sysconfig.get_path('stdlib')}/"
-_own_packages = {"__main__"}
-"""Those that have a loop of steps, even if they are installed."""
-
-
-def is_own(module: str | None) -> bool:
-    """Whether a module is the program's, and not a library's."""
-    return str(module).partition(".")[0] in _own_packages or _is_loose(module)
-
-
-@functools.cache
-def _is_loose(module: str) -> bool:
-    file = _namespace(module).get("__file__")
-    if not isinstance(file, str) or module.partition(".")[0] == "saltpan":
-        return False
-    return file.endswith(".py") and not ("-packages/" in file or file.startswith(_STANDARD_LIBRARY))
-
-
-def _namespace(module: str) -> dict[str, Any]:
-    try:
-        # `vars` would make a lazy module load.
-        return dict(object.__getattribute__(sys.modules[module], "__dict__"))
-    except (KeyError, AttributeError):
-        return {}
-
-
-def _own_modules() -> list[str]:
-    return _find_own_modules(len(sys.modules), len(_own_packages))
-
-
-@functools.lru_cache(1)
-def _find_own_modules(_imported: int, _packages: int) -> list[str]:
-    return [name for name in list(sys.modules) if is_own(name) and name != "__mp_main__"]
 
 
 class Maker(NamedTuple):
@@ -159,11 +125,11 @@ class Stack:
         frames = list(_callers(loop))
         count = next((n + 1 for n, it in enumerate(frames) if not _is_iterator(it)), len(frames))
         drivers = [it for it in frames[:count] if not is_of_handles(_module(it))]
-        _own_packages.update({_module(it).partition(".")[0] for it in drivers} - {"saltpan"})
+        own_packages.update({_module(it).partition(".")[0] for it in drivers} - {"saltpan"})
         own = [*drivers, *(it for it in frames[count:] if is_own(_module(it)))]
         self._frames = {_scope(it, depth): _Frame.of(it) for depth, it in enumerate(own[::-1])}
         self.place: Place = tuple((k, it.flow.site(it.at)) for k, it in self._frames.items())
-        self._modules = set(_own_modules())
+        self._modules = set(own_modules())
         self._called_back = {scope for scope, it in self._frames.items() if it.is_called_back()}
         held = (pair for it in self._frames.values() for pair in it.variables().items())
         self._iterators = frozenset(name for name, it in held if hasattr(type(it), "__next__"))
@@ -195,7 +161,7 @@ class Stack:
 
     def new_modules(self) -> list[str]:
         """The program's modules that have been imported since the loop was entered."""
-        return [name for name in _own_modules() if name not in self._modules]
+        return [name for name in own_modules() if name not in self._modules]
 
     def items(self) -> Iterator[tuple[Key, Any]]:
         """The items of the `for` loops around it, and the arguments of other recurring calls."""
@@ -221,7 +187,7 @@ class Stack:
 
     def variables(self) -> Iterator[tuple[Key, Any]]:
         """Those of the frames and of the program's modules, and the global random generators."""
-        scopes = {name: _namespace(name) for name in _own_modules() if name not in self._frames}
+        scopes = {name: namespace(name) for name in own_modules() if name not in self._frames}
         scopes |= {scope: it.variables() for scope, it in self._frames.items()}
         for scope, values in scopes.items():
             for name, value in values.items():

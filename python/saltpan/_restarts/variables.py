@@ -19,7 +19,8 @@ from saltpan import _native
 from saltpan._restarts import files
 from saltpan._restarts.between import Reach
 from saltpan._restarts.fingerprint import UNKNOWN, Fingerprints, forget_lazy_arrays, shared_memory
-from saltpan._restarts.stack import HIDDEN, TEAM, Key, Liveness, Place, Stack, is_own, label_of
+from saltpan._restarts.modules import is_own
+from saltpan._restarts.stack import HIDDEN, TEAM, Key, Liveness, Place, Stack, label_of
 from saltpan._team_state import State, attributes
 from saltpan.array import Array
 from saltpan.attributes import Attributes
@@ -446,8 +447,8 @@ def _describe(keys: list[Key], now: dict[Key, _Sight]) -> str:
         )
     return (
         f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, make "
-        f"an output file in `team.once()` and open it in each step, or {way} if no step passes "
-        "anything on in it"
+        "an output file in `team.once()` and open it in each step, start workers and pipes in each "
+        f"step, or {way} if no step passes anything on in it"
     )
 
 

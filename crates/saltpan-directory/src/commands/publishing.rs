@@ -28,6 +28,9 @@ const MOVE_STEPS: u64 = PIECE_STEPS + 2 * RETIRE_STEPS;
 /// An outline that takes no more than this is made at once, whatever is left of the budget.
 const SMALL_OUTLINE_STEPS: u64 = 64 << 10;
 
+const OPEN_PART: &str = "a transaction of this step is still open in another process; wait for \
+    the workers before the step ends";
+
 /// About what it costs to count the bytes of series that an entry refers to.
 fn steps_to_count(entry: &TileSegment, grid: &Grid, series: &SeriesTable) -> u64 {
     let of_mosaic = |it: &Mosaic| {
@@ -89,6 +92,9 @@ impl Directory {
         revised: Option<&Revised>,
         budget: &StepBudget,
     ) -> Result<Attempt> {
+        if revised.is_some_and(|it| it.revision.has_no_open_part) && self.locks.has_open_part(txn) {
+            return Err(Error::bad_value(OPEN_PART));
+        }
         let moves = revised.map_or(&[][..], |it| &it.revision.moved_bytes);
         if self.batches.phase(txn) == Some(Phase::Open)
             && let Some(wait) = self.lend_sources(txn, moves, budget)?

@@ -321,6 +321,11 @@ impl Locks {
         tickets.filter_map(|&(_, ticket)| self.by_ticket(ticket))
     }
 
+    /// Whether a part of a batch has asked for locks, and has yet to end.
+    pub fn has_open_part(&self, batch: TxnId) -> bool {
+        self.of_batch(batch, false).chain(self.of_batch(batch, true)).any(|it| !it.is_staged)
+    }
+
     /// Any of a batch's requests. Those that wait come first.
     pub fn first_of_batch(&self, batch: TxnId) -> Option<&Request> {
         self.of_batch(batch, false).chain(self.of_batch(batch, true)).next()

@@ -150,6 +150,7 @@ fn revision(id: ArrayId, version: Version) -> Revision {
         ],
         umask: Some(0o022),
         moved_bytes: vec![],
+        has_no_open_part: false,
     }
 }
 
