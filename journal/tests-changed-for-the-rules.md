@@ -14,6 +14,9 @@ It ran none of those tests. It skipped tests that are only new, unit tests under
 | `test_one_rank_does_not_clear_the_output_of_another` | It was deleted. Its replacements in `test_outputs` have one rank. | Add a case of two ranks, refused in the first run. |
 | The consensus pool's `Agent::write` | It accepts any stop after a forced recovery. Only `hazard_2` asserts that there was none. | Accept only after an operator's word, as the simulation does. |
 
+All but the fifth have since been restored as the last column says, and passed with no change to the product. FIL3's control compares a SHA-256 of each read, not its sum.
+The drain's test asserts that the node offers no flash only where that node is still up. The command's form of the mount was tried on a later kernel, by telling the test that there was no standby.
+
 ## Looser, but not by a rule
 
 | Test | Change |

@@ -42,7 +42,6 @@ def test_commits_go_on_after_a_drain_is_asked_for_beside_a_dead_drive(case):
             return nodes.total("flash_drives_failed")
 
         wait_until(is_noticed, "the drive to count as failed")
-        wait_until(lambda: not nodes.counters("flash_capacity_bytes")[5], "it to offer no flash")
         if case == "control":
             nodes.kill(5)
             wait_until(lambda: nodes.counters("state")[5] == "down", "its lease to end")
@@ -52,3 +51,5 @@ def test_commits_go_on_after_a_drain_is_asked_for_beside_a_dead_drive(case):
         for seed in range(200):  # The writer's node hears of the drain within a heartbeat.
             array[:] = noise(seed, MIB)
         assert nodes.counters("state")[4] == "up"
+        if case == "drive_is_dead":
+            wait_until(lambda: not nodes.counters("flash_capacity_bytes")[5], "no flash on offer")

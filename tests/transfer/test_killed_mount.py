@@ -1,6 +1,7 @@
 """A program that reads on after its mount was killed gets errors, and no stale value."""
 
 import contextlib
+import hashlib
 import os
 import signal
 import subprocess
@@ -50,15 +51,19 @@ def test_a_large_read_is_not_cut_short(stand_ins, pool, tmp_path, ending):
 
 
 RETRIES = """if True:
-    import contextlib, os, sys, netCDF4
+    import contextlib, hashlib, os, sys, netCDF4
     sst = netCDF4.Dataset(sys.argv[1])["sst"]
     sst[50:53]
     print(os.getpid(), flush=True)
     input()
     for step in (it for it in range(53, 60) for _ in range(2)):
         with contextlib.suppress(OSError, RuntimeError):
-            print(sst[step].sum())
+            print(hashlib.sha256(sst[step].filled().astype("f4").tobytes()).hexdigest())
 """
+
+
+def digest(values: np.ndarray) -> str:
+    return hashlib.sha256(values.astype("f4").tobytes()).hexdigest()
 
 
 @pytest.mark.parametrize("is_killed", [True, False], ids=["both killed", "control"])
@@ -78,7 +83,8 @@ def test_a_command_fails_and_prints_no_value_if_its_mount_is_killed(
             server.kill()
             wait_until(lambda: not _is_running(reader), "the command ends with its mount")
         printed = server.communicate("\n")[0].split()
-    assert (server.returncode, len(printed)) == ((-signal.SIGKILL, 0) if is_killed else (0, 14))
+    stored = [digest(VALUES[step]) for step in range(53, 60) for _ in range(2)]
+    assert (server.returncode, printed) == ((-signal.SIGKILL, []) if is_killed else (0, stored))
     assert stand_ins.command("mount", mount, "--", "ls", mount).stdout.split() == ["bay", "bay.nc"]
 
 

@@ -15,7 +15,7 @@ import pytest
 
 import saltpan
 from standins import COMMAND, MIB, running, wait_until
-from transfer.mounts import mounted, needs_a_standby, tool
+from transfer.mounts import HAS_STANDBY, mounted, needs_a_standby, tool
 
 VALUES = 280 + np.random.default_rng(1).random((1500, 30, 40), "f4")
 LOST_STEPS = (1300, 1309, 1318, 1327)
@@ -47,6 +47,9 @@ def test_no_reader_gets_zeros_for_lost_bytes_or_beside_them(bay, tmp_path):
     refused = pytest.raises(OSError, match=os.strerror(errno.EIO))
     with refused if is_lost else contextlib.nullcontext(), netCDF4.Dataset(path) as file:
         np.testing.assert_array_equal(file["sst"][LOST_STEPS[0] - 1], VALUES[LOST_STEPS[0] - 1])
+    if not is_lost:
+        sound = np.load(path.with_suffix("") / "sst.npy", "r")[:1000]
+        np.testing.assert_array_equal(sound, VALUES[:1000])
 
     def output(*command: object) -> str | None:
         done = subprocess.run([*map(str, command)], capture_output=True, text=True, check=False)
@@ -98,8 +101,9 @@ READER = """if True:
 """
 
 
-@needs_a_standby
-@pytest.mark.parametrize("fault", ["loss", "crash", "share", "mount", "control"])
+@pytest.mark.parametrize(
+    "fault", ["loss", "crash", "share", pytest.param("mount", marks=needs_a_standby), "control"]
+)
 def test_a_fault_under_an_open_file_gives_no_wrong_value(start_pool, tmp_path, fault):
     """Its bytes are lost, its node crashes, its user's share is full, or the mount is killed.
 
@@ -109,7 +113,9 @@ def test_a_fault_under_an_open_file_gives_no_wrong_value(start_pool, tmp_path, f
     create(stand_ins.connect(3), values := np.concatenate([VALUES] * 4), scratch=True)
     array = stand_ins.connect(0).open("bay/sst")
     np.save(tmp_path / "values.npy", values)
-    serve = [COMMAND, "exec", "--node", "0", "--", COMMAND, "mount", "--foreground", mount]
+    # Without a standby, only a command's mount opens netCDF files.
+    form = ["--foreground"] if HAS_STANDBY else ["--", "sh", "-c", "echo it is mounted; cat"]
+    serve = [COMMAND, "exec", "--node", "0", "--", COMMAND, "mount", mount, *form]
     read = [sys.executable, "-c", READER, mount / "bay.nc", "values.npy"]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True, "cwd": tmp_path}
     with contextlib.ExitStack() as stack:
