@@ -1,6 +1,6 @@
 # Rights follow an array's id
 
-Ends CHK10, OPR5, OPR6, OPR7, OPS23, OPS25 and TOL16. It replaces [successions](successions.md) and [restored identity](restored-identity.md).
+Ends CHK10, OPR5, OPR6, OPR7, OPS23, OPS25, TOL16, RGT1 to RGT3, RGT5, RGT6 and RGT8. It replaces [successions](successions.md) and [restored identity](restored-identity.md).
 
 ## The problem
 
@@ -42,7 +42,9 @@ So a version that two owners have closed has no owner. A purged version needs a 
 ## Restores (OPR5, TOL16)
 
 - A copy went to the array's present owner, and `_heirs` guessed a deleted group's. Now it goes to the saved owner, and a change of hands is refused without `--owner`. That also covers DAT10, OPS21 and OPR1.
-- A deleted array's last mode may be stale, since its replacement may have been closed. So its copy is private. Over an array of the same owner it takes that mode, or every rollback would close a shared dataset.
+- A deleted array's last mode may be stale, since its replacement may have been closed. So its copy is private, unless `--keep-modes` is given.
+  At first it took the mode of a same owner's array that it replaced. That opened values which had been closed, overwritten and reopened in the replacement (RGT5).
+  A backup of a snapshot made the same inference, and otherwise saved mode 600 for good (RGT8). It now saves the last mode and lists the array as deleted, so one rule holds in any pool.
 - `_has_other_history` tried to tell a pool from an older copy of it by reading the variable. A backup without checksums of its labels is now restored only outside its dataset.
 
 A backup had no records of jobs. So after its restore, `saltpan run --name` ran a job from its first step over its own results. A record names ids and versions of one pool, and cannot be carried over.
@@ -56,10 +58,30 @@ This is a fact of the deleting commit. An array that is freed in a later entry r
 A purge also takes what was deleted under its name. After a mistaken rename and a restore, that would be another array (TOL8). The restore knows it by its id, and deletes it under a hidden name.
 One that swaps whole groups, of over about 4,000 arrays, does not.
 
+## A purge claims no more than it did (RGT1, RGT2, RGT3, RGT6)
+
+An independent tester (a model) found four ways in which a purge succeeded while a colleague still read a replaced array: after an upgrade and a move, a rewrite and a move, a `chown`, and a rename.
+
+| Option | Why not, or why |
+|---|---|
+| Follow more names | That is successions again. |
+| Take all the user's deleted arrays | It destroys colleagues' snapshots of unrelated arrays, which cannot be undone (DAT4). |
+| Refuse before doing anything | What the name does find would stay open meanwhile. |
+| **Take what the name finds, then fail if any deleted array of the user's is still open to a holder** | It needs no link. The user, who knows which are earlier forms, takes them by name or gives `--leave-others`. |
+
+Operators' snapshots do not count: they open a deleted array to nobody new, and with nightly ones every purge would fail.
+The check is in the client, from listings that any user may read, so the log's format is unchanged. It lists every snapshot of other ordinary users. The command is now Python's, so that the check is written once.
+
 ## What the pool cannot tell apart
 
 | Remainder | Why the calls are the same |
 |---|---|
 | A forged claim just after a node starts | A crash loses the node's pins, perhaps with the leader. A true claim and a false one both name only an array and a version. The forger gets what they could read when it was deleted. |
-| A purge by a new name misses an array that was replaced under another, if the array itself was renamed since, or its group was made anew | `replace a; mv a b` and `rm a; create b` differ only in whether the new bytes continue the old. Purge by the snapshot's name. |
-| A restore in place opens values that were closed only through a replacement, if the name has since got an open array of the same owner | The owner may have opened it on purpose. The copy is never more open than the array that it replaces, or than the saved one ever was. |
+
+## Open bugs
+
+| Id | Why it is open | What might end it |
+|---|---|---|
+| RGT4 | The cure of RGT5 makes every rollback of a replaced array private by default. | Store, for each user, the last version at which they closed any array. If that is before the deletion, the last mode is not stale. |
+| RGT7 | Opening a named snapshot pins nothing, so its reader is no holder. | Pin its arrays while it is open. |
+| RGT9 | An array does not record its former owners, and the deleted one has neither its name nor its group. | Record that it has changed hands, and then report every owner's deleted arrays. |

@@ -210,7 +210,16 @@ def _parser() -> argparse.ArgumentParser:
         "--owner", metavar="saved|USER", help="who gets the copies, if arrays have changed hands"
     )
     restore.add_argument(
-        "--keep-modes", action="store_true", help="copies of deleted arrays get their saved modes"
+        "--keep-modes", action="store_true", help="copies of deleted arrays are not private"
+    )
+    purge = commands.add_parser(
+        "purge",
+        description="Remove arrays from other users' snapshots, and close their old versions. It "
+        "fails if those users can still read a deleted array that may be an earlier form of one.",
+    )
+    purge.add_argument("names", metavar="NAME", nargs="+", help="an array, which may be deleted")
+    purge.add_argument(
+        "--leave-others", action="store_true", help="succeed even if such arrays are left"
     )
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
@@ -426,6 +435,11 @@ def _backup(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     return f"backed up {_count(names)} to {args.dir}"
 
 
+def _purge(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    pool.purge(*args.names, leave_others=args.leave_others)
+    return f"purged {_count(args.names)}"
+
+
 def _restore(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     options = {"to": args.to, "attributes": args.attributes}
     options |= {"owner": args.owner, "keep_modes": args.keep_modes}
@@ -441,9 +455,8 @@ def _run(args: argparse.Namespace) -> str:
     attached = os.environ.get("SALTPAN_POOL")
     elsewhere = args.pool and not (attached and os.path.abspath(args.pool) == attached)
     pool, started = saltpan.connect(args.pool if elsewhere else None), time.monotonic()
-    commands = {
-        each.__name__[1:]: each for each in (_import, _export, _truncate, _diff, _backup, _restore)
-    }
+    runners = (_import, _export, _truncate, _diff, _backup, _restore, _purge)
+    commands = {each.__name__[1:]: each for each in runners}
     return f"{commands[args.command](pool, args)} in {time.monotonic() - started:.1f} s"
 
 

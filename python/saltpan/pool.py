@@ -15,7 +15,7 @@ from typing import Any, Literal, SupportsIndex
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from saltpan import _access, _dask, _encoding, _html, _native
+from saltpan import _access, _dask, _encoding, _html, _native, _purge
 from saltpan._client import Client
 from saltpan._fencing import unless_given_up
 from saltpan._node import Pin
@@ -240,13 +240,28 @@ class Pool(Client):
                 raise
         return self.open_group(name)
 
-    def purge(self, name: str) -> None:
-        """Remove an array from other users' snapshots, and close its old versions to them.
+    def purge(self, name: str, *more: str, leave_others: bool = False) -> None:
+        """Remove arrays from other users' snapshots, and close their old versions to them.
 
-        This is for its owner, after overwriting or deleting bytes that should not have been shared.
-        The name may be that of a deleted array. Views that are already open stay readable.
+        This is for their owner, after overwriting or deleting bytes that should not have been
+        shared. A name may be that of a deleted array. Views that are already open stay readable.
+
+        Raises:
+            Error: With the reason "incomplete", if the arrays are purged but another user's
+                snapshot still gives them a deleted array that may be an earlier form of one. It
+                names those, and the command that removes them. `leave_others` accepts them.
         """
-        self._destroy("Purge", name)
+        names = [name, *more]
+        for done, each in enumerate(names):
+            try:
+                self._destroy("Purge", each)
+            except Error as error:
+                if more:
+                    progress = f"{done} of {len(names)} steps are done. Of the next: {error}"
+                    error.args = (progress, *error.args[1:])
+                raise
+        if not leave_others:
+            _purge.check_nothing_left(self, names)
 
     def _destroy(self, kind: str, name: str) -> None:
         change = partial(self._change, kind, name=_checked_name(name))
@@ -361,7 +376,7 @@ class Pool(Client):
 
     def list_snapshots(self) -> builtins.list[str]:
         """The names of all snapshots."""
-        return self._connection().snapshot_names()
+        return [name for name, _ in self._connection().snapshot_owners()]
 
     def delete_snapshot(self, name: str) -> None:
         """Let a snapshot's version go."""

@@ -69,5 +69,12 @@ def test_every_version_that_format_9_closed_stays_closed():
 
         alice = _connect_as(old, ALICE)
         for name in ("twice/moved-moved", "restored/gone"):
-            alice.purge(name)
+            alice.purge(name, leave_others=True)
         assert {"twice/moved", "restored/gone"}.isdisjoint(pool.open_snapshot("bobs"))
+
+        # RGT1. Format 9 did not record the group that an array was replaced in.
+        alice.move("twice", "later")
+        with pytest.raises(saltpan.Error, match="'twice/open' in the snapshot 'bobs'"):
+            alice.purge("later/open")
+        alice.purge("twice/open", leave_others=True)
+        assert "twice/open" not in pool.open_snapshot("bobs")

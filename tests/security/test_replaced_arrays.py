@@ -114,7 +114,8 @@ def test_a_replaced_array_stays_its_last_owners(gauges, pool):
     pool.chown(LEVEL, owner=CAROL)
     with acting(gauges, CAROL) as carol:
         assert not seen(carol, LEVEL, "monday")
-        carol.purge(LEVEL)
+        with pytest.raises(saltpan.Error, match=f"ask uid {ALICE} or an operator"):
+            carol.purge(LEVEL)
     assert LEVEL in pool.open_snapshot("bobs")
     with acting(gauges, ALICE) as alice:
         assert seen(alice, LEVEL, "monday") == {7}
@@ -147,7 +148,7 @@ def test_a_restore_over_a_replaced_array_leaves_it_as_open_as_it_is(gauges, pool
     with acting(gauges, ALICE) as alice:
         REPLACEMENTS[way](alice)
         alice.chmod(LEVEL, mode)
-        restore_snapshot(alice, "monday")
+        restore_snapshot(alice, "monday", keep_modes=True)
     assert access_of(pool.open(LEVEL)) == (ALICE, ALICE, mode)
 
 

@@ -23,6 +23,6 @@ def test_a_purge_after_a_restore_spares_the_other_array(stand_ins, mistake):
             alice.rename({"run/v": "run/u"}, replacing="run/u")
         restore_snapshot(alice, "before")
         alice.delete_snapshot("before")
-        alice.purge("run/u")
+        alice.purge("run/u", leave_others=True)
     with acting(stand_ins, BOB) as bob:
         assert seen(bob, "run/v", "paper") == {2}

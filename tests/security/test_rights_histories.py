@@ -108,10 +108,18 @@ class History:
 
     def purge(self, pool, uid, name):
         if (identity := self.live[name].identity).owner == uid:
-            pool.purge(f"{name}/level")
+            try:
+                pool.purge(f"{name}/level")
+                is_complete = True
+            except saltpan.Error as error:
+                if error.reason != "incomplete":
+                    raise
+                is_complete = False
             named = [it.identity for _, at, it in self.snapshots.values() if at == name]
             for _, _, held in self.snapshots.values():
-                if held.identity in (identity, *named) and held.identity.owner == uid:
+                # A purge that succeeds has left none of its user's deleted arrays to others.
+                is_taken = is_complete and held.identity.is_deleted
+                if (is_taken or held.identity in (identity, *named)) and held.identity.owner == uid:
                     held.readers = frozenset()
 
     def restore(self, pool, uid, target):
@@ -128,7 +136,7 @@ class History:
             readers &= old.allowed()
             old.retire()
             old.identity.is_deleted = True
-        if is_deleted and not (old and old.identity.owner in (uid, saved.identity.owner)):
+        if is_deleted:
             readers = frozenset()
         self.live[target] = Held(Identity(uid), saved.values, readers)
 

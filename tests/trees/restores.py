@@ -151,8 +151,8 @@ def _most(node: Node, replaced: Node | None, asked: Request) -> Node:
         most = replace(node, owner=owner)
         for each in (guards[0], replaced or node):
             most.mode &= gives(each, node.group) | 0o1700
-        if node.id in asked.deleted and not asked.keep_modes:
-            most.mode &= 0o700
+    if node.id in asked.deleted and not asked.keep_modes:
+        most.mode &= 0o700
     for bits in (0o070, 0o007):
         if any(most.mode & bits & 0o044 & ~gives(it, most.group) for it in guards):
             most.mode &= ~bits

@@ -142,6 +142,8 @@ pub enum Command {
     Backup(Delegated),
     /// Bring arrays back from a backup or a snapshot: restore (--backup DIR | --snapshot NAME)
     Restore(Delegated),
+    /// Remove arrays from other users' snapshots, and close their old versions: purge NAME...
+    Purge(Delegated),
     /// Run a small job on a temporary pool through a crash and a drain, and check its answers
     Demo(Delegated),
     /// Measure the pool: on its main job, the campaign, and at scale

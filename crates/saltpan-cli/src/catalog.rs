@@ -81,12 +81,6 @@ pub enum CatalogCommand {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
-    /// Remove arrays from other users' snapshots, and close their old versions to those users
-    Purge {
-        /// The arrays, which may have been deleted
-        #[arg(required = true, value_name = "NAME")]
-        names: Vec<String>,
-    },
     /// Show what each user stores, or limit one user
     Quota {
         /// The user to limit, by name or number
@@ -177,10 +171,6 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
                 mode: None,
             })
         }
-        CatalogCommand::Purge { names } => names
-            .into_iter()
-            .map(|name| CatalogChange::Purge { name, unchanged_since: None })
-            .collect(),
         CatalogCommand::Snapshot(SnapshotCommand::Ls) => return list_snapshots(&pool),
         CatalogCommand::Snapshot(SnapshotCommand::Create { name, prefix }) => {
             vec![CatalogChange::CreateSnapshot { name, prefix }]

@@ -92,5 +92,6 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Diff(rest) => delegate::to_python(&target, "diff", &rest.args),
         Command::Backup(rest) => delegate::to_python(&target, "backup", &rest.args),
         Command::Restore(rest) => delegate::to_python(&target, "restore", &rest.args),
+        Command::Purge(rest) => delegate::to_python(&target, "purge", &rest.args),
     }
 }

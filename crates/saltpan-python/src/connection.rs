@@ -173,8 +173,9 @@ impl Connection {
         waiting(py, || self.pool.purged_from(snapshot))
     }
 
-    fn snapshot_names(&self, py: Python<'_>) -> PyResult<Vec<String>> {
-        Ok(waiting(py, || self.pool.snapshots())?.into_iter().map(|it| it.name).collect())
+    fn snapshot_owners(&self, py: Python<'_>) -> PyResult<Vec<(String, u32)>> {
+        let snapshots = waiting(py, || self.pool.snapshots())?;
+        Ok(snapshots.into_iter().map(|it| (it.name, it.owner)).collect())
     }
 
     fn open_snapshot(&self, py: Python<'_>, name: &str) -> PyResult<Listing> {

@@ -90,11 +90,11 @@ def back_up(
             at: SavedGroup.in_snapshot(known[at], fixed).bare()
             for at in sorted(above & known.keys())
         }
-        live, changed_hands = _live(pool, name), list[str]()
+        live, changed_hands, deleted = _live(pool, name), list[str](), list[str]()
         if snapshot is not None:
             source, present = FromSnapshot(pool, fixed), live.arrays if live else {}
-            saved, given_arrays = _copy_rights.as_closed_as_now(source, saved, present)
-            every, given_groups = _copy_rights.as_closed_as_now(source, ancestors | groups, {})
+            saved, given_arrays, deleted = _copy_rights.as_closed_as_now(source, saved, present)
+            every, given_groups, _ = _copy_rights.as_closed_as_now(source, ancestors | groups, {})
             groups, ancestors = ({at: every[at] for at in it} for it in (groups, ancestors))
             changed_hands = given_arrays + given_groups
         scratch = {it.name for it in fixed.under(name) if it.scratch} | {
@@ -120,6 +120,7 @@ def back_up(
                             *scratch,
                             *labels,
                             *changed_hands,
+                            *deleted,
                             *job_names,
                             *(
                                 it.name
@@ -144,6 +145,7 @@ def back_up(
                 [at for at in saved if _written.is_unwritten(fixed[at])],
                 labels,
                 changed_hands,
+                deleted,
                 job_names,
             )
             _manifest.write(hidden, manifest)

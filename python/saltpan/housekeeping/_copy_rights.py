@@ -1,7 +1,7 @@
 """Who owns what a restore makes, and who may use it.
 
 A copy has its saved owner, and is no more open than its source is now. A deleted source is open to
-nobody, unless the copy replaces an array of the same owner, whose permissions then count.
+nobody, unless the caller asks: no other array's mode shows that its values were never closed.
 """
 
 import os
@@ -59,9 +59,9 @@ class CopyRights:
                 most = _closed_like(replaced[0], stored if source.is_in_pool else [*stored, then])
             else:
                 most = _closed_like(_within(then, [*stored[:1], *replaced]), stored)
-                if not self.keeps_modes and (closed := _within(most, guards[name][:1])) != most:
-                    most = closed
-                    private.append(name)
+            if not self.keeps_modes and _is_deleted(guards[name]) and most.mode & ~_OWNERS_BITS:
+                most = most._replace(mode=most.mode & _OWNERS_BITS)
+                private.append(name)
             is_group = isinstance(saved, SavedGroup)
             found[name] = most._replace(owner=owners[name]) if is_operator else own(most, is_group)
         return found, private
@@ -100,22 +100,30 @@ class CopyRights:
 
 def as_closed_as_now(
     snapshot: Source, nodes: Mapping[str, _Node], live: Mapping[str, Any]
-) -> tuple[dict[str, _Node], list[str]]:
-    """Arrays or groups as a backup records them, and those that have changed hands.
+) -> tuple[dict[str, _Node], list[str], list[str]]:
+    """Arrays or groups as a backup records them; those that have changed hands; the deleted ones.
 
     The backup may outlast all that guards them here. `live` has the present arrays, by name.
     """
-    recorded, changed_hands = {}, []
+    recorded, changed_hands, deleted = {}, [], []
     for (name, saved), guards in zip(
         nodes.items(), snapshot.accesses([*nodes.values()]), strict=True
     ):
         if _has_changed_hands(saved, guards):
             changed_hands.append(name)
+        if _is_deleted(guards):
+            deleted.append(name)
+            guards[0] = guards[1]
         if name in live and live[name].owner == saved.owner:
             guards[:1] = [Access.of(live[name])]
         most = _closed_like(_within(Access.of(saved), guards[:2]), guards)
         recorded[name] = replace(saved, mode=most.mode)
-    return recorded, changed_hands
+    return recorded, changed_hands, deleted
+
+
+def _is_deleted(guards: Sequence[Access]) -> bool:
+    """Whether a deletion has closed it. One that was private already needs no more closing."""
+    return len(guards) > 1 and guards[0] != guards[1]
 
 
 def _has_changed_hands(saved: Saved, guards: Sequence[Access]) -> bool:

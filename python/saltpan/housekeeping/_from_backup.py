@@ -107,7 +107,7 @@ class _FromBackup:
         )
         self.label_digests: Mapping[str, Digest] = manifest.labels
         self.changed_hands: Collection[str] = {*manifest.changed_hands}
-        self._unwritten = {*manifest.unwritten}
+        self._unwritten, self._deleted = {*manifest.unwritten}, {*manifest.deleted}
         self.version = manifest.version if manifest.pool == pool.id else None
         self._saved_pool = manifest.pool
 
@@ -131,16 +131,15 @@ class _FromBackup:
 
     def accesses(self, nodes: list[Saved]) -> list[list[Access]]:
         if self._saved_pool not in (None, self._pool.id):
-            return [[] for _ in nodes]
+            return [_of_deleted(it) if it.name in self._deleted else [] for it in nodes]
         found = accesses_to(self._pool, nodes, version := self.version or 0, is_kept=False)
         pairs = [*zip(nodes, found, strict=True)]
         gone = [(it, guards) for it, guards in pairs if not guards and it.name in self.arrays]
         namesakes = self._of_namesakes([it for it, _ in gone], version)
         for (saved, guards), of_namesake in zip(gone, namesakes, strict=True):
-            then = Access.of(saved)
             # A backup of release 0.2 names no pool, so its arrays may never have been in this one.
-            now = then._replace(mode=then.mode & 0o700) if self._saved_pool else then
-            guards.extend([now, then, *of_namesake])
+            own = _of_deleted(saved) if self._saved_pool else [Access.of(saved)] * 2
+            guards.extend([*own, *of_namesake])
         return found
 
     def _of_namesakes(self, gone: list[Saved], version: int) -> list[list[Access]]:
@@ -152,3 +151,9 @@ class _FromBackup:
         ids = {each.name: each.id for each in arrays}
         namesakes = [replace(it, id=ids.get(it.name)) for it in gone]
         return accesses_to(self._pool, namesakes, version, is_kept=False)
+
+
+def _of_deleted(saved: Saved) -> list[Access]:
+    """What a pool would say of a deleted array that it had kept."""
+    then = Access.of(saved)
+    return [then._replace(mode=then.mode & 0o700), then]

@@ -44,9 +44,9 @@ def restore_snapshot(
 
     Your own arrays share the snapshot's flash, so no data is copied. What the snapshot lacks stays,
     and so do the present permissions of groups, and of arrays that are replaced if their owner is
-    the same. A group that is restored gets its old attributes back. Restoring an array leaves its
-    group's alone. Programs must open the arrays again. A scratch array that has lost bytes cannot
-    be copied, so another user's is left out, with a warning.
+    the same; but see `keep_modes`. A group that is restored gets its old attributes back. Restoring
+    an array leaves its group's alone. Programs must open the arrays again. A scratch array that has
+    lost bytes cannot be copied, so another user's is left out, with a warning.
 
     Args:
         pool: The pool.
@@ -57,8 +57,8 @@ def restore_snapshot(
             It is needed if an older release did not record that it saved a whole group.
         owner: For an operator: "saved", or the user who gets all the copies. It is needed if an
             array or its name has had another owner since, unless `to` is given.
-        keep_modes: Give the copy of a deleted array its saved mode. By default it is private,
-            unless it replaces an array of the same owner.
+        keep_modes: Give the copy of a deleted or replaced array its saved mode, or that of the
+            array of the same owner that it replaces. By default such a copy is private.
 
     Returns:
         The names of the restored arrays.

@@ -44,6 +44,8 @@ class Manifest:
     """Of its variables' coordinates that it lacks. Older releases neither write nor read them."""
     changed_hands: list[str]
     """What had been given to another user between its snapshot and the backup."""
+    deleted: list[str]
+    """The arrays that had been deleted or replaced in that time. Their last modes may be stale."""
     jobs: list[str]
     """The names of the records of jobs, if it is of the whole pool."""
     notes: list[str] = field(default_factory=list)
@@ -67,6 +69,7 @@ def write(folder: Path, manifest: Manifest) -> None:
         "unwritten": manifest.unwritten,
         "labels": manifest.labels,
         "changed_hands": manifest.changed_hands,
+        "deleted": manifest.deleted,
         "jobs": manifest.jobs,
     }
     (folder / _NAME).write_text(json.dumps({"checksum": _checksum(contents)} | contents, indent=1))
@@ -123,6 +126,7 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
         contents.get("unwritten", []),
         {name: Digest(*it) for name, it in dict(labels).items()},
         [*contents.get("changed_hands", ())],
+        [*contents.get("deleted", ())],
         [*map(str, contents.get("jobs", ()))],
         notes,
         disputed,

@@ -241,7 +241,7 @@ class Restore:
             advice = "they may no longer fit the restored coordinates"
             message = f"{', '.join(newer[:10])} stayed as they were; {advice}"
             warnings.warn(message, stacklevel=_STACK_LEVEL)
-        replaced = plan.live.arrays.keys() & plan.accesses.keys()
+        replaced = plan.live.arrays.keys() & plan.accesses.keys() - {*plan.private}
         lost_bits = {at: plan.live.arrays[at].mode & ~plan.accesses[at].mode for at in replaced}
         if closed := sorted(name for name, bits in lost_bits.items() if bits & 0o044):
             warnings.warn(

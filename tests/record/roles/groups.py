@@ -140,8 +140,7 @@ class Groups(Trials):
         """What exists keeps its permissions, what is newer stays, and no outer group changes.
 
         The rest gets its saved mode, less what has since been taken from the original. No array
-        has a reader who may not read the original, and the copy of a deleted one is private
-        unless it replaces an array.
+        has a reader who may not read the original, and the copy of a deleted one is private.
         """
         from saltpan.housekeeping import restore_snapshot
 
@@ -150,7 +149,7 @@ class Groups(Trials):
         for each, node in under(saved, name).items():
             if is_array := "value" in node:
                 left = self.guards.allowed(label, ids[each])
-                if each not in tree and ids[each] not in self.arrays.values():
+                if ids[each] not in self.arrays.values():
                     left &= 0o700
             else:
                 left = self.group_modes.get(ids[each], node["mode"])

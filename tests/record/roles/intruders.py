@@ -74,7 +74,8 @@ class Intruders(Trials):
         with self.acting_as(OWNER, node) as pool:
             if is_replaced:
                 self.write(steps(1, 2), name, mode="w", pool=pool)
-            pool.purge(f"{name}/a")
+            # Other rounds may have replaced arrays in the stranger's snapshots just now.
+            pool.purge(f"{name}/a", leave_others=True)
         with self.acting_as(STRANGER, self.any_node()) as pool:
             read = lambda: pool.open_snapshot(label)[f"{name}/a"][:]
             end = self.answer(read, self.sp.PermissionDenied, self.sp.NotFound, KeyError)
