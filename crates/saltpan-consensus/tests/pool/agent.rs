@@ -110,6 +110,7 @@ impl Agent {
     }
 
     pub fn spawn_resume(self, word: Resume) {
+        self.ledger.lock().is_forced = true;
         self.host.spawn(async move { drop(self.control.resume(word).await) });
     }
 
@@ -134,6 +135,7 @@ impl Agent {
                 Ok(name)
             }
             Ok(Err(Error { reason: Some(Reason::InDoubt), name: None, .. })) => {
+                assert!(self.ledger.lock().is_forced, "stopped without an operator's word");
                 self.ledger.lock().stops += 1;
                 self.accept_recovery(within).await?;
                 Box::pin(self.write(padding_bytes, within)).await

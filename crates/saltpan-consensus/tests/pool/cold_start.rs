@@ -435,6 +435,7 @@ async fn rebuild_from(pool: &mut Pool, survivors: &[usize], lost: &[usize]) {
         logs.push((found.last.unwrap(), node));
     }
     let (last, best) = logs.into_iter().max().unwrap();
+    pool.ledger.lock().is_forced = true;
     let rebuilt = rebuild(pool.nodes[best].disk.mount(&tool), &pool.config(best)).await.unwrap();
     assert_eq!(rebuilt.kept.0, last.index);
     assert!(rebuilt.resumes_at > pool.ledger.lock().newest.0);

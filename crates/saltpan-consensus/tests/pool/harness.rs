@@ -317,6 +317,7 @@ impl Pool {
     }
 
     async fn give(&self, node: usize, word: Resume) -> Result<Resumed, String> {
+        self.ledger.lock().is_forced = true;
         let resume = async |agent: Agent| agent.control.resume(word).await;
         self.timed(self.on(node, resume)).await.map_err(|error| error.to_string())
     }

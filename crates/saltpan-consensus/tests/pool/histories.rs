@@ -21,6 +21,7 @@ pub fn set_apart(pool: &Pool, some: &[usize]) {
 pub fn start_apart(pool: &mut Pool, nodes: &[usize]) {
     set_apart(pool, nodes);
     let ledger = std::mem::take(&mut pool.ledger);
+    pool.ledger.lock().is_forced = ledger.lock().is_forced;
     nodes.iter().for_each(|&node| pool.start(node));
     pool.ledger = ledger;
 }

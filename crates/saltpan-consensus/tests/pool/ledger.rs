@@ -16,6 +16,8 @@ pub struct Ledger {
     pub newest: (Version, Option<String>),
     /// How many writes a forced recovery has stopped.
     pub stops: u64,
+    /// Whether an operator has ordered a resume or a rebuild. Nothing else may stop a write.
+    pub is_forced: bool,
     pub reads_checked: u64,
     /// Stops the background writers.
     pub is_closed: bool,
@@ -29,7 +31,8 @@ impl Ledger {
 
     /// For a copy of the pool, whose new arrays get other names.
     pub fn fork(&self) -> Self {
-        Self { next_number: self.next_number + 1_000_000, ..Self::default() }
+        let next_number = self.next_number + 1_000_000;
+        Self { next_number, is_forced: self.is_forced, ..Self::default() }
     }
 
     /// The names of the commands that have been begun so far.

@@ -15,6 +15,7 @@ use crate::histories::{files, set_apart, start_apart};
 
 pub async fn order_rebuild(pool: &Pool, node: usize) {
     pool.kill(node);
+    pool.ledger.lock().is_forced = true;
     rebuild(pool.nodes[node].disk.mount(&pool.world.boot()), &pool.config(node)).await.unwrap();
 }
 
