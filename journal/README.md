@@ -10,6 +10,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | Entry | The question |
 |---|---|
 | [restarts-by-consent](restarts-by-consent.md) | Which jobs are run again, and how is a mistake refused before it does harm? |
+| [undoing-files](undoing-files.md) | What becomes of the files that an uncommitted step has changed? |
+| [what-a-restart-reads](what-a-restart-reads.md) | Which names, files, pipes and workers must a restart find unchanged? |
 | [one-key-for-each-dimension](one-key-for-each-dimension.md) | Which steps of two files are the same? |
 | [repeats-by-labels-and-keys](repeats-by-labels-and-keys.md) | How does the pool know an append that Dask makes again? |
 | [changes-to-copies](changes-to-copies.md) | What becomes of a change to a pickled write view, or to an attribute's value? |
