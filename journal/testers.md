@@ -32,6 +32,10 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `2b96f362` | The fixes of the core and the operator's tools | 28 | LDR | 1 | 0 | 1 | 1 | 1 | 3 | 1 |
 | `5aa079ec` | The last fixes of imports | 13 | END | 2 | 4 | 0 | 0 | 0 | 3 | 4 |
 | `5aa079ec` | The last recorded check | 20 | FIN | 0 | 0 | 0 | 0 | 1 | 0 | 0 |
+| `32c8f7d4` | The rules for imports and Dask, and `diff` | 12 | DAT20 on | 5 | 6 | 0 | 1 | 2 | Not counted | Not counted |
+| `32c8f7d4` | The rules for jobs and the mount | 12 | RUN20 on | 5 | 8 | 0 | 0 | 2 | Not counted | Not counted |
+| `e4d9e49f` | The rule for rights | 8 | RGT | 0 | 0 | 5 | 0 | 3 | Not counted | Not counted |
+| `e4d9e49f` | Format 10, forced recovery, and a recorded check | 18 | FMT | 0 | 4 | 0 | 0 | 1 | Not counted | Not counted |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
