@@ -14,7 +14,7 @@ It ran none of those tests. It skipped tests that are only new, unit tests under
 | `test_one_rank_does_not_clear_the_output_of_another` | It was deleted. Its replacements in `test_outputs` have one rank. | Add a case of two ranks, refused in the first run. |
 | The consensus pool's `Agent::write` | It accepts any stop after a forced recovery. Only `hazard_2` asserts that there was none. | Accept only after an operator's word, as the simulation does. |
 
-All but the fifth have since been restored as the last column says, and passed with no change to the product. FIL3's control compares a SHA-256 of each read, not its sum.
+The first four have since been restored as the last column says, and passed with no change to the product. For the last two, see [the second check](#the-second-check). FIL3's control compares a SHA-256 of each read, not its sum.
 The drain's test asserts that the node offers no flash only where that node is still up. The command's form of the mount was tried on a later kernel, by telling the test that there was no standby.
 
 ## Looser, but not by a rule
@@ -43,3 +43,29 @@ The drain's test asserts that the node offers no flash only where that node is s
 | Imports | They give `--by`, `--start` or `--overlap`. END1 to END6 moved to `test_keys`. The search for repeats by value went with its tests. | By the rule |
 | The mount | A file with lost bytes does not open. | By the rule |
 | `test_room`, `test_storage`, `test_needless_refusals`, `test_spilling`, CL85 | They read back what they wrote, or have more cases. | Stricter |
+
+## The second check
+
+Another independent tester (a model), who wrote none of the changes, read them from `e4d9e49f` to `c383a069`, and those for FMT1 to FMT5. It built and ran nothing, so its mends are untried.
+It did not judge tests that are only new, unit tests under `src/`, or `costs.tsv`. No limit or seed changed, and `saltpan-sim` and `tests/history` did not change.
+
+| Weaker without need | What it lacks | What would restore it |
+|---|---|---|
+| The consensus pool's `Agent::write` | Its new assertion cannot fail. `Pool::found` gives the word for every pool's first start, which sets `is_forced`. | Clear `is_forced` after that `start_resume`. |
+| `test_one_rank_does_not_clear_the_output_of_another` | It is back with two ranks, but its first case no longer demands that the job fails. | Assert `job.returncode == 1` there. |
+| The rights histories' `purge` | It accepts "incomplete" at any time. | Accept it only while another user's snapshot has a deleted array. |
+
+| Tests | Change | Verdict |
+|---|---|---|
+| The drain's test, and the three of the mount | They have their earlier checks again. `np.load` of a damaged file, and FIL3's reads after the kill, stay out by the rule. | As strict as at `668aae01` |
+| The control of the test of two ranks | A restart is refused if `repeatable()` has removed committed output. It used to succeed. | By the rule |
+| Two tests of a forced restart beside running non-voters | With the same faults and seeds, they demand the stop that they forbade (FMT5). Neither covers the proof that remains, by running voters. | By the rule |
+| `sweeps_keep_a_fixed_part_and_waste_no_prefetch` | It first waits for the cache's exact size. Its sweeps and bounds are the same. | As strict |
+| The guest's `service.sh` | It accepts the forced restart, then reads its array back. | By the rule, and stricter |
+| Four jobs that mark where they have been | They do so in `repeatable()`, since a restart would undo it. Their kills and assertions are the same. | By the rule |
+| `test_a_restart_names_a_file_that_an_uncommitted_step_added_to` | It was deleted. `test_undone_files` demands the line once, not a warning. | Stricter |
+| The models of restores in the record, the trees and the rights histories | A deleted array's copy is private in place too. One test of the old modes gives `keep_modes`. | By the rule |
+| The record's intruders, and three other tests of purges | They give `leave_others`, or demand the new error. They check the same reads. | By the rule |
+| `test_sent_views` | Loading a pickled write view may import saltpan, which refuses `ufunc.at` on it (DAT24). | By the rule |
+| The schema's tests, `test_many_pending`, the queue's tests, `test_site_day` | They have more checks, or new messages or imports. | As strict |
+| `Makefile` and `.ci/run` | They run every test and lint that `668aae01`'s did, and the site's build. The waiting and planted tests are in the one queue, and the timed ones still run alone. | As strict |
