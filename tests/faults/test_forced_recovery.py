@@ -151,14 +151,54 @@ def test_a_batch_that_was_open_does_not_commit_after_the_user_has_accepted(start
     assert pool.open("a")[:].tolist() == [7] * 10
 
 
-def test_nobody_is_stopped_if_the_nodes_that_kept_running_prove_that_nothing_is_missing(start_pool):
+def test_a_non_voter_that_kept_running_spares_nobody(start_pool):
+    """FMT5. Nodes that it never heard of may have recorded a commit."""
     stand_ins, _ = filled(start_pool, 6)
-    assert "doubts" not in restart_one_of_three(stand_ins)
-    assert stand_ins.run(0, _READ) == "7"
+    assert "`saltpan doubts accept`" in restart_one_of_three(stand_ins)
+    assert stand_ins.run(0, _READ) == "stopped"
+
+
+def test_a_missing_commits_version_and_id_are_not_given_out_again(start_pool, usual_restart_wait):
+    """FMT1 and FMT2. The same images are resumed twice."""
+    stand_ins, array = filled(start_pool, 5)
+    pool = stand_ins.connect()
+
+    def commit(value: int) -> saltpan.Transaction:
+        with (transaction := pool.transaction(array.write())) as (view,):
+            view[:] = value
+        return transaction
+
+    def copy(source: str, target: str) -> None:
+        subprocess.run(["cp", "-a", source, target], cwd=stand_ins.dir, check=True)
+
+    stand_ins.command("down")
+    for node in range(3):
+        copy(f"node-{node}", f"image-{node}")
+    stand_ins.up()
+    for running in (5, 3):
+        missing = [commit(2) for _ in range(50)]
+        snapshot = pool.snapshot()["a"]
+        assert snapshot[0] == 2
+        stand_ins.kill(*range(running))
+        for node in range(3):
+            shutil.rmtree(stand_ins.dir / f"node-{node}")
+            copy(f"image-{node}", f"node-{node}")
+        for node in range(3):
+            stand_ins.up("--node", node)
+        stand_ins.command("resume", "--lost", 3, 4)
+        stand_ins.command("doubts", "accept")
+
+        assert once_available(lambda: array[0]) == 7
+        assert min(commit(77).version for _ in range(60)) > missing[-1].version
+        with pytest.raises(saltpan.Unavailable):
+            snapshot[0]
+        for transaction in missing:
+            with contextlib.suppress(saltpan.NotFound):
+                assert pool.outcome(transaction.id) == "refused"
 
 
 @pytest.mark.parametrize(("size", "wiped"), [(1, []), (3, []), (5, [3, 4])])
-def test_nor_by_a_restart_that_needs_no_operator(start_pool, size: int, wiped: list[int]):
+def test_nobody_is_stopped_by_a_restart_that_needs_no_operator(start_pool, size: int, wiped: list[int]):
     stand_ins, _ = filled(start_pool, size)
     stand_ins.command("down")
     for node in wiped:

@@ -29,6 +29,8 @@ pub(crate) struct Histories {
     logged_at: Option<Instant>,
     /// Why this node takes no part in any directory.
     pub halted: Option<String>,
+    /// See [`Standing::missed_after_term`]. Whoever learns of it passes it on, so it reaches the leader.
+    pub missed_after_term: Option<u64>,
 }
 
 impl Histories {
@@ -70,6 +72,7 @@ impl Histories {
             voters: view.voter_set.voters.len(),
             members_up: self.members_up,
             is_live: is_recent(self.renewed_at) && self.halted.is_none(),
+            missed_after_term: self.missed_after_term,
             ..Standing::default()
         }
     }
@@ -93,22 +96,33 @@ impl Histories {
                 true => self.rival_members.insert(other.node, member.incarnation),
                 false => self.rival_members.remove(&other.node),
             };
+            if ruling == Ruling::Ignore {
+                self.learn_of_missing(view, standing.misses_commits_of(other));
+            }
         }
         match ruling {
             Ruling::Accept => {
                 if is_news(view) {
                     view.voter_set.lineage.learn(&other.lineage);
                     view.learn_commit(other.committed);
+                    self.learn_of_missing(view, other.missed_after_term);
                 }
                 return ruling;
             }
             Ruling::Follow(shared_to) => {
                 view.change_history(shared_to, other.lineage.clone(), other.committed);
+                self.missed_after_term = other.misses_commits_of(&standing);
             }
             Ruling::Ignore | Ruling::AwaitLeader | Ruling::Halt => {}
         }
         self.note(ruling, other);
         ruling
+    }
+
+    /// A rebuild has stopped the users for all that earlier epochs may lack.
+    fn learn_of_missing(&mut self, view: &PoolView, after_term: Option<u64>) {
+        let known = self.missed_after_term.max(after_term);
+        self.missed_after_term = known.filter(|&term| term >= view.committed.epoch_start());
     }
 
     fn note(&mut self, ruling: Ruling, other: &Standing) {

@@ -5,8 +5,8 @@
 //! draws a random *instance* number, since a clone may claim that address and listen elsewhere.
 //! `journal/consent-and-addresses.md` has the argument.
 
-use saltpan_proto::directory::Member;
-use saltpan_proto::{Incarnation, NodeId};
+use saltpan_proto::directory::{Member, Numbering};
+use saltpan_proto::{Incarnation, NodeId, Version};
 use serde::{Deserialize, Serialize};
 
 /// This process must stop, because another one has its node id.
@@ -36,11 +36,13 @@ pub(crate) struct Process {
     pub instance: u64,
     /// Its last incarnation, once it has joined.
     joined: Option<Incarnation>,
+    /// The index of the entry that gave it that.
+    joined_at: u64,
 }
 
 impl Process {
     pub fn has_joined_after(self, index: u64) -> bool {
-        self.joined > Some(Incarnation(index))
+        self.joined_at > index
     }
 
     /// Whether this record of its node is that of a later process.
@@ -58,7 +60,7 @@ pub(crate) struct Claim {
 
 impl Claim {
     pub fn new(instance: u64) -> Self {
-        Self { process: Process { instance, joined: None }, lost_to: None }
+        Self { process: Process { instance, joined: None, joined_at: 0 }, lost_to: None }
     }
 
     pub fn has_joined(&self) -> bool {
@@ -71,8 +73,10 @@ impl Claim {
 
     /// Takes in the directory's record of this node. A process that has been replaced never takes
     /// its id back, or two that cannot reach each other would replace each other for ever.
-    pub fn handle_member(&mut self, member: &Member) {
+    pub fn handle_member(&mut self, member: &Member, numbering: &Numbering) {
         if member.instance == self.process.instance {
+            let index = numbering.index_of(Version(member.incarnation.0));
+            self.process.joined_at = self.process.joined_at.max(index);
             self.process.joined = self.process.joined.max(Some(member.incarnation));
         } else if self.process.is_replaced_by(member) {
             self.give_way(&member.address);
@@ -105,10 +109,10 @@ mod tests {
     #[test]
     fn a_member_stops_for_a_later_incarnation_but_not_for_one_that_a_rebuild_brought_back() {
         let mut original = Claim::new(1);
-        original.handle_member(&member(1, 5));
-        original.handle_member(&member(2, 3));
+        original.handle_member(&member(1, 5), &Numbering::default());
+        original.handle_member(&member(2, 3), &Numbering::default());
         assert_eq!(original.lost_to(), None);
-        original.handle_member(&member(2, 7));
+        original.handle_member(&member(2, 7), &Numbering::default());
         assert_eq!(original.lost_to(), Some("host-2"));
     }
 }

@@ -22,6 +22,10 @@ pub(crate) struct Branch {
     /// Random, so that two starts from the same disks differ.
     pub id: u32,
     pub cause: Cause,
+    /// The term in which the log ended that it went on from. It names the branch's forced recovery, and
+    /// is zero if it can need none.
+    #[serde(default)]
+    pub after_term: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +121,7 @@ mod tests {
     fn lineage(branches: impl IntoIterator<Item = (u64, u32)>) -> Lineage {
         let mut lineage = Lineage::default();
         for (after, id) in branches {
-            lineage.push(Branch { after, id, cause: Cause::Restart { voters: 5 } });
+            lineage.push(Branch { after, id, cause: Cause::Restart { voters: 5 }, after_term: 1 });
         }
         lineage
     }

@@ -98,14 +98,14 @@ pub async fn rebuild(disk: Arc<dyn Disk>, config: &Config) -> Result<Rebuilt> {
         let node = config.node;
         Error::not_found(format!("node {node} has no copy of the directory; choose a former voter"))
     })?;
-    let (start, _) = new_epoch(&contents, seen, config.node)?;
+    let (start, directory) = new_epoch(&contents, seen, config.node)?;
     Order { last: contents.last(), seen }
         .save(&*disk, config.pool)
         .await
         .map_err(StoreError::Io)?;
     Ok(Rebuilt {
-        kept: Version(kept_index(&contents, seen)),
-        newest_commit_seen: Version(seen.index),
+        kept: directory.version_of(kept_index(&contents, seen)),
+        newest_commit_seen: directory.version_of(seen.index),
         resumes_at: Version(start.index),
     })
 }

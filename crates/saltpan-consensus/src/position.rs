@@ -1,6 +1,6 @@
 //! Places in the log.
 
-use saltpan_proto::NodeId;
+use saltpan_proto::{NodeId, Version};
 use serde::{Deserialize, Serialize};
 
 /// Terms and indexes carry the epoch above this many bits: 27 years of 20,000 entries a second.
@@ -13,7 +13,7 @@ const EPOCH_NODE_BITS: u32 = 10;
 pub struct Position {
     /// The Raft term in which it was written.
     pub term: u64,
-    /// Its index, which is the directory's version.
+    /// Its index, which gives the directory's [version](saltpan_proto::directory::Numbering).
     pub index: u64,
 }
 
@@ -39,6 +39,12 @@ impl Position {
     /// Where the next epoch would start.
     pub(crate) fn epoch_end(self) -> u64 {
         self.epoch_start().saturating_add(1 << EPOCH_SHIFT)
+    }
+
+    /// A version of its epoch that grows by 4,096 a second, and so is beyond those of every history
+    /// before this date. A sixteenth of the epoch is left for the entries that follow.
+    pub(crate) fn clock(self, unix_s: u64) -> Version {
+        Version(self.epoch_start() + unix_s.saturating_mul(4096).min(15 << (EPOCH_SHIFT - 4)))
     }
 
     /// Where a directory that is rebuilt on `node` starts: beyond all that this epoch could reach.

@@ -81,7 +81,7 @@ impl Order {
             Some(format!(
                 "the directory went on to version {} without this node; if that is lost too, \
                  run `saltpan rebuild-directory` again",
-                view.committed.index
+                view.membership.numbering.version_of(view.committed.index)
             ))
         } else {
             None
@@ -180,6 +180,7 @@ async fn write_new_epoch(shared: &Shared, disk: &dyn Disk) -> Result<(), StoreEr
         after: seen.index.max(kept_index(&contents, seen)),
         id: shared.host.random() as u32,
         cause: Cause::Rebuild { node, unix_time_s: shared.host.unix_time_s() },
+        after_term: 0,
     });
     let (start, directory) = new_epoch(&contents, seen, node).map_err(std::io::Error::other)?;
     let voter_set =
@@ -222,11 +223,11 @@ pub(crate) fn new_epoch(
     let (certain, tail) = split(contents, seen);
     apply_all(&mut directory, certain);
     let mut replay = Replay::new(directory);
-    for (version, command, steps) in commands_in(tail) {
+    for (index, command, steps) in commands_in(tail) {
         // If a later leader replaced such an entry, it has also deleted the shards that it points at.
         let moves_shards = matches!(command, Command::Relocate { .. } | Command::Remap(_));
         if !(moves_shards && is_overtaken(contents, seen)) {
-            replay.apply(version, command, steps);
+            replay.apply(replay.version_of(index), command, steps);
         }
     }
     let directory = replay.finish(Version(start.index));
@@ -235,15 +236,15 @@ pub(crate) fn new_epoch(
 }
 
 fn apply_all(directory: &mut Directory, entries: &[Entry]) {
-    for (version, command, steps) in commands_in(entries) {
-        let _ = directory.apply_within(version, command, steps);
+    for (index, command, steps) in commands_in(entries) {
+        let _ = directory.apply_within(directory.version_of(index), command, steps);
     }
 }
 
-fn commands_in(entries: &[Entry]) -> impl Iterator<Item = (Version, Command, u64)> {
+fn commands_in(entries: &[Entry]) -> impl Iterator<Item = (u64, Command, u64)> {
     let normal = entries.iter().filter(|entry| entry.entry_type == EntryType::EntryNormal);
     normal.filter_map(|entry| match schema::decode(&entry.data) {
-        Ok(Record::Command(command, steps)) => Some((Version(entry.index), command, steps)),
+        Ok(Record::Command(command, steps)) => Some((entry.index, command, steps)),
         _ => None,
     })
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use saltpan_proto::recovery::{Resume, Resumed};
-use saltpan_proto::{Error, NodeId, Result, Version};
+use saltpan_proto::{Error, NodeId, Result};
 use saltpan_runtime::Lane;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -99,7 +99,8 @@ fn judge(
     let consent =
         Consent { lost: lost.iter().copied().collect(), after: newest.index, is_harmless };
     let members = view.known_members();
-    let (version, unix_s) = (Version(newest.index), poll.last_change_unix_s());
+    let (version, unix_s) =
+        (poll.view.membership.numbering.version_of(newest.index), poll.last_change_unix_s());
     Ok(Some((consent, Resumed::From { members, lost, version, unix_s })))
 }
 

@@ -30,11 +30,23 @@ pub(crate) struct Standing {
     /// A leader has just renewed its lease.
     pub is_live: bool,
     pub leads: bool,
+    /// The [`Branch::after_term`] of its history's last branch that is known to have left out a commit.
+    pub missed_after_term: Option<u64>,
 }
 
 impl Standing {
     pub fn is_forked_from(&self, other: &Self) -> bool {
         self.history().is_forked_from(other.history())
+    }
+
+    /// The [`Branch::after_term`] of the branch at which its history left out commits that a `witness`
+    /// knows of. A rebuild beside the pool, or old disks from before it grew, are no witnesses.
+    pub fn misses_commits_of(&self, witness: &Self) -> Option<u64> {
+        let is_witness = self.is_forked_from(witness)
+            && self.committed.epoch() == witness.committed.epoch()
+            && !is_from_before_growth(witness, self);
+        let branch = self.history().branch_from(witness.history()).filter(|_| is_witness)?;
+        Some(branch.after_term)
     }
 
     fn history(&self) -> History<'_> {

@@ -292,6 +292,8 @@ impl Shared {
             self.news.notify_one();
             self.history_changed.notify_one();
         }
+        let missed_after_term = self.histories.lock().missed_after_term;
+        self.learn_of_recovery(missed_after_term);
         matches!(ruling, Ruling::Accept | Ruling::Follow(_))
     }
 
@@ -314,7 +316,7 @@ impl Shared {
             self.histories.lock().count_members(&view);
             drop(view);
             if let Some(member) = self.own_member() {
-                self.with_claim(|claim| claim.handle_member(&member));
+                self.with_claim(|claim| claim.handle_member(&member, &membership.numbering));
             }
             self.news.notify_one();
         }

@@ -252,8 +252,6 @@ pub(crate) struct Report {
     pub membership: Option<Membership>,
     /// Where it calls the voters.
     pub voter_addresses: BTreeSet<String>,
-    /// This process has joined the pool, so it knows of every commit that its node has ever saved.
-    pub has_joined: bool,
 }
 
 /// What a node's log amounts to. All zeros if it has none.

@@ -46,7 +46,7 @@ pub struct Directory {
     pub(crate) purged: BTreeMap<String, BTreeSet<String>>,
     /// The hidden arrays of restores that a quota had no room for, each with its source.
     pub(crate) overdrawn: BTreeMap<ArrayId, ArrayId>,
-    /// The versions that a rebuild has skipped or left in doubt. Readers may have seen other bytes there.
+    /// The versions that a recovery has skipped or left in doubt. Readers may have seen other bytes there.
     pub(crate) uncertain_versions: Vec<Range<Version>>,
     #[serde(default)]
     pub(crate) forced_recoveries: ForcedRecoveries,
@@ -107,6 +107,16 @@ impl Directory {
     /// The version of the last log entry.
     pub fn version(&self) -> Version {
         self.version
+    }
+
+    /// The version of an entry of the log, once all before it have been applied.
+    pub fn version_of(&self, index: u64) -> Version {
+        self.membership().numbering.version_of(index)
+    }
+
+    /// The last entry of the log whose version is not later than this.
+    pub fn index_of(&self, version: Version) -> u64 {
+        self.membership().numbering.index_of(version)
     }
 
     /// The date of the last command, in seconds since 1970, if any has been dated.
@@ -345,7 +355,9 @@ impl Directory {
             Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::JoinTiles { array } => self.join_tiles(array),
-            Maintenance::ForceRecovery { after_term } => self.force_recovery(after_term),
+            Maintenance::ForceRecovery { after_term, after_index, clock } => {
+                self.force_recovery(after_term, after_index, clock)
+            }
             Maintenance::FinishBatches { uid } => self.finish_batches(uid, budget),
             Maintenance::ReviewWaiters { uid } => return self.review_waiters(uid, budget),
         }

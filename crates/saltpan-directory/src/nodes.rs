@@ -119,6 +119,7 @@ impl Nodes {
             awaited: self.membership.awaited.clone(),
             drain_modes: self.membership.drain_modes.clone(),
             latecomers: self.membership.latecomers.clone(),
+            numbering: self.membership.numbering.clone(),
         }
     }
 

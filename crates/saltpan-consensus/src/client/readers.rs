@@ -19,9 +19,9 @@ pub(crate) struct Readers {
     failed_at: Option<Instant>,
     /// These are never chosen.
     pub slow: Vec<NodeId>,
-    /// A version that every sound voter has had time to apply.
+    /// An index that every sound voter has had time to apply.
     settled: u64,
-    /// A version, and when it was known to be committed.
+    /// An index, and when it was known to be committed.
     settling: Option<(u64, Instant)>,
 }
 
@@ -35,10 +35,11 @@ impl Readers {
             let replica = shared.replica.lock();
             (replica.role.voter, replica.applied)
         };
-        if is_voter {
-            return (applied >= version.0).then(|| shared.config.address.clone());
-        }
         let view = shared.view.lock();
+        let index = view.membership.numbering.index_of(version);
+        if is_voter {
+            return (applied >= index).then(|| shared.config.address.clone());
+        }
         self.settle(view.committed.index);
         let leader = shared.leader.lock().as_ref().map(|leader| leader.node);
         let voters = Vec::from_iter(
@@ -48,7 +49,7 @@ impl Readers {
                 .copied()
                 .filter(|&it| Some(it) != leader && !self.slow.contains(&it)),
         );
-        if version.0 > self.settled || voters.is_empty() {
+        if index > self.settled || voters.is_empty() {
             return None;
         }
         if !self.chosen.is_some_and(|chosen| voters.contains(&chosen)) {
@@ -65,7 +66,7 @@ impl Readers {
     fn settle(&mut self, committed: u64) {
         match self.settling {
             Some((_, since)) if since.elapsed() < SETTLING_TIME => return,
-            Some((version, _)) => self.settled = version,
+            Some((index, _)) => self.settled = index,
             None => {}
         }
         self.settling = Some((committed, Instant::now()));

@@ -44,7 +44,8 @@ impl HeldAnswers {
             return drop(responder.send(reply));
         }
         let begins = if let Some(Query::Begin(begins)) = query { &begins[..] } else { &[] };
-        let of_begins = begins.iter().map(|it| state.directory.last_change_for(it).0).collect();
+        let changes = begins.iter().map(|it| state.directory.last_change_for(it));
+        let of_begins = changes.map(|it| state.directory.index_of(it)).collect();
         self.arrivals += 1;
         self.held.insert((index, self.arrivals), Held { since_tick, responder, reply, of_begins });
     }

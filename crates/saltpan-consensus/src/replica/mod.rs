@@ -202,7 +202,7 @@ impl Replica {
                 let question = Question::new(cx, caller, query, hold_ms, responder);
                 match (freshness, leader) {
                     (Freshness::AtLeast(version), _) => {
-                        self.queries.push(version.0, state, question)
+                        self.queries.push(state.directory.index_of(version), state, question)
                     }
                     (Freshness::Newest, Some(leader)) => leader.handle_question(question),
                     (Freshness::Newest, None) => question.decline(),
@@ -370,7 +370,11 @@ impl Replica {
         let Self { cx, raft, state, transport, .. } = self;
         raft.note_match_indexes(&state.voter_set, |node| {
             let saved = transport.saved_membership(cx, node);
-            if saved < state.directory.membership().changed { saved.0 } else { state.applied.index }
+            if saved < state.directory.membership().changed {
+                state.directory.index_of(saved)
+            } else {
+                state.applied.index
+            }
         });
     }
 

@@ -4,7 +4,7 @@ use saltpan_consensus::{Freshness, on_behalf_of};
 use saltpan_proto::directory::Query;
 use saltpan_proto::recovery::Resumed;
 use saltpan_proto::{ArrayListing, Reason};
-use saltpan_runtime::fake::World;
+use saltpan_runtime::fake::{DiskImage, World};
 use tokio::time::sleep;
 
 use crate::agent::Agent;
@@ -203,21 +203,73 @@ fn no_leader_answers_a_user_between_a_forced_restart_and_its_entry() {
     });
 }
 
-/// A commit is on four nodes of these, so one of those that kept running knows of it, unless four stopped.
+/// FMT5. Non-voters that kept running prove nothing, since others may have joined unknown to them.
 #[test]
-fn a_forced_restart_stops_the_users_only_if_the_running_nodes_may_lack_a_commit() {
+fn a_forced_restart_stops_the_users_whichever_non_voters_kept_running() {
     for_seeds(0..12, async |world| {
         let size = 6 + world.rng().index(3);
         let mut pool = Pool::up(world, size).await;
         let mut stopped = pool.choose(3, pool.voters());
-        let is_proved = pool.rng.percent(50);
-        if !is_proved {
+        if pool.rng.percent(50) {
             stopped.extend(pool.choose(1, pool.all_but(&stopped)));
         }
         pool.cut_power(&stopped);
         pool.start_all(stopped[2..].to_vec()).await;
         pool.resume(&stopped[..2]).await.unwrap();
         pool.await_health(seconds(20)).await;
-        assert_eq!(pool.ledger.lock().stops == 0, is_proved);
+        assert!(pool.ledger.lock().stops > 0);
+    });
+}
+
+/// Cuts every node's power, and puts the images back. The ledger forgets what they lack.
+fn go_back(pool: &Pool, images: &[(usize, DiskImage)]) {
+    pool.cut_power(&pool.running());
+    images.iter().for_each(|(node, image)| pool.nodes[*node].disk.roll_back(image));
+    let mut ledger = pool.ledger.lock();
+    ledger.acknowledged.clear();
+    ledger.newest = Default::default();
+}
+
+/// FMT1 and FMT2. These nodes have no clock.
+#[test]
+fn no_incarnation_is_given_out_again_after_a_forced_restart() {
+    for_seeds(0..4, async |world| {
+        let mut pool = Pool::up(world, 5).await;
+        let images = [0, 1, 2].map(|node| (node, pool.nodes[node].disk.copy()));
+        sleep(seconds(3)).await;
+        let newest = pool.ledger.lock().newest.0;
+        go_back(&pool, &images);
+        pool.start_all(vec![0, 1, 2]).await;
+        pool.resume(&[3, 4]).await.unwrap();
+        pool.write(0, seconds(20)).await.unwrap();
+        let txn = pool.agent(0).unwrap().next_txn().unwrap();
+        assert!(txn.incarnation.0 > newest.0, "{txn} after version {newest}");
+    });
+}
+
+/// FMT4. The witnesses follow the leader, or are kept out if they know of a restart that the images lack.
+#[test]
+fn late_witnesses_of_a_missing_commit_stop_the_users_once() {
+    for_seeds(0..8, async |world| {
+        let mut pool = Pool::up(world, 7).await;
+        let (voters, witnesses) = (pool.voters(), pool.all_but(&pool.voters()));
+        let images = Vec::from_iter(voters.iter().map(|&it| (it, pool.nodes[it].disk.copy())));
+        if pool.rng.percent(50) {
+            pool.cut_power(&pool.all());
+            pool.start_all(pool.all()).await;
+            pool.await_health(seconds(20)).await;
+        }
+        sleep(seconds(3)).await;
+        go_back(&pool, &images);
+        pool.start_all(voters.clone()).await;
+        pool.write(voters[0], seconds(60)).await.unwrap();
+        assert_eq!(pool.ledger.lock().stops, 0);
+        pool.start(witnesses[0]);
+        sleep(seconds(10)).await;
+        assert_eq!(serves_user(&pool, voters[0]).await, Some(false));
+        let stops = pool.ledger.lock().stops;
+        pool.start(witnesses[1]);
+        sleep(seconds(10)).await;
+        assert_eq!(pool.ledger.lock().stops, stops);
     });
 }

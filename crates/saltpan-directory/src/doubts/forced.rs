@@ -6,10 +6,13 @@
 
 use saltpan_proto::directory::{Answer, Command, Query};
 use saltpan_proto::planted::Bug;
-use saltpan_proto::{CatalogChange, Error, ForcedRecoveries, Result, TxnId, User};
+use saltpan_proto::{CatalogChange, Error, ForcedRecoveries, Result, TxnId, User, Version};
 
 use crate::Directory;
 use crate::outcomes::TxnState;
+
+/// How many versions a recovery skips if the clock is behind them: two days of 20,000 entries a second.
+const SKIP_WITHOUT_CLOCK: u64 = 1 << 32;
 
 impl Directory {
     /// Whether the log has the forced recovery from a log that ended in this term, or a later one.
@@ -35,10 +38,27 @@ impl Directory {
         self.query(query)
     }
 
-    pub(crate) fn force_recovery(&mut self, after_term: u64) {
+    pub(crate) fn force_recovery(&mut self, after_term: u64, after_index: u64, clock: Version) {
         if !self.has_forced_recovery(after_term) {
             self.forced_after_term = after_term;
+            let first = if clock > self.version {
+                clock
+            } else {
+                Version(self.version.0 + SKIP_WITHOUT_CLOCK)
+            };
+            self.skip_versions(self.version_of(after_index), self.index_of(self.version), first);
             self.doubt_last_commits();
+        }
+    }
+
+    /// Gives the entry `index` the version `first`, which no missing commit can have had. So no version
+    /// is given out twice, and neither is an incarnation, or the id of a transaction or of a series.
+    pub(super) fn skip_versions(&mut self, last_certain: Version, index: u64, first: Version) {
+        self.uncertain_versions.push(Version(last_certain.0 + 1)..first);
+        self.advance(first);
+        if self.version_of(index) != first {
+            self.nodes.membership.numbering.skip_to(index, first);
+            self.nodes.membership.changed = first;
         }
     }
 

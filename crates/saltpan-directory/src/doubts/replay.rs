@@ -75,6 +75,11 @@ impl Replay {
         Self { directory, certain, changes: Vec::new(), is_fuller: false }
     }
 
+    /// See [`Directory::version_of`].
+    pub fn version_of(&self, index: u64) -> Version {
+        self.directory.version_of(index)
+    }
+
     /// Applies an entry that may or may not have been committed.
     pub fn apply(&mut self, version: Version, mut command: Command, allowance: u64) {
         if let Command::Maintenance(Maintenance::Collect { horizon, .. }) = &mut command {
@@ -122,8 +127,7 @@ impl Replay {
 
     /// The rebuilt directory, whose own entries start at `first`. Its version is that of the last.
     pub fn finish(mut self, first: Version) -> Directory {
-        self.directory.advance(first);
-        self.directory.uncertain_versions.push(Version(self.certain.last.0 + 1)..first);
+        self.directory.skip_versions(self.certain.last, first.0, first);
         while let Some(uid) = self.publishing_user() {
             self.log(Maintenance::FinishBatches { uid });
         }

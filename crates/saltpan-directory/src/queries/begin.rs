@@ -216,7 +216,7 @@ impl Directory {
             return Err(Error::unavailable(format!("version {version} does not exist yet")));
         }
         let array = self.arrays.get(id).ok_or_else(|| self.arrays.not_found(id))?;
-        match array.epoch(version) {
+        match array.epoch(version).filter(|_| !self.is_uncertain(array, version)) {
             Some(epoch) => Ok((array, epoch)),
             None => Err(Error::unavailable(format!(
                 "array {:?} has no version {version} any more; begin again, or keep versions with a snapshot",

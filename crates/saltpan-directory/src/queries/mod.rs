@@ -147,7 +147,7 @@ impl Directory {
         if self.is_uncertain(array, since) {
             let name = self.arrays.name(id);
             let message = format!(
-                "the directory has been rebuilt, and may lack commits of version {since}; read this \
+                "the directory has been rebuilt or forced to resume, and may lack commits of version {since}; read this \
                  range of array {name:?}, and wait from that read's version"
             );
             return Err(Reason::Forgotten.error_of(&name, message));
@@ -166,7 +166,7 @@ impl Directory {
         Ok(if has_changed { Answer::Changed(self.version) } else { Answer::Pending })
     }
 
-    /// Whether readers of this version may have seen other bytes of an array before a rebuild.
+    /// Whether readers of this version may have seen other bytes of an array before a recovery.
     fn is_uncertain(&self, array: &Array, version: Version) -> bool {
         self.uncertain_versions.iter().any(|it| it.contains(&version))
             && !array.snapshots.contains_key(&version)

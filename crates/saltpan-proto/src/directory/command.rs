@@ -175,9 +175,10 @@ pub enum Maintenance {
     JoinTiles { array: ArrayId },
     /// Like `Release`, of these arrays' versions alone, and for every silent node at once.
     ReleaseArrays { node: NodeId, lapsed_at: Version, arrays: Vec<ArrayId> },
-    /// A voter has gone on by an operator's word from a log that ended in this term, and the log may lack
-    /// confirmed commits. Only the first for that term counts.
-    ForceRecovery { after_term: u64 },
+    /// The directory has gone on from a log that ended in this term and at this index, and that may lack
+    /// confirmed commits. Versions go on from `clock`, which grows faster than any log. Only the first
+    /// for that term counts.
+    ForceRecovery { after_term: u64, after_index: u64, clock: Version },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

@@ -94,6 +94,9 @@ pub struct Membership {
     /// The members that joined after the rings were laid, in that order.
     #[serde(default)]
     pub latecomers: Vec<NodeId>,
+    /// Every node needs it, to compare versions with places in the log.
+    #[serde(default)]
+    pub numbering: super::numbering::Numbering,
 }
 
 impl Membership {

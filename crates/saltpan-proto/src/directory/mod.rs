@@ -7,6 +7,7 @@ mod command;
 mod heartbeat;
 mod joint;
 mod membership;
+mod numbering;
 mod query;
 mod rings;
 mod slowness;
@@ -21,6 +22,7 @@ pub use heartbeat::{
 };
 pub use joint::{JointCommit, JointLock, JointWrite, MAX_JOINT_TXNS, Requester};
 pub use membership::{DrainMode, Member, Membership, NodeState};
+pub use numbering::Numbering;
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, PinQuery, Query,
     SeriesVerdict, Verdict,

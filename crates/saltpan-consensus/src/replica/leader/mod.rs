@@ -13,7 +13,7 @@ use std::time::Duration;
 use raft::ReadState;
 use saltpan_directory::Scheduler;
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId, Version};
+use saltpan_proto::{Error, NodeId};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -141,7 +141,7 @@ impl Leadership {
             // No leader has the pins that these changes start from, so it asks for them all.
             heartbeat.pins.since = Some(u64::MAX);
         }
-        let recorded = Version(raft.recorded);
+        let recorded = state.directory.version_of(raft.recorded);
         let reply = scheduler.handle_heartbeat(cx.now(), &state.directory, recorded, heartbeat);
         let _ = responder.send(Reply::Heartbeat(reply));
         if let Some(collect) = scheduler.poll_collection(cx.now(), &state.directory) {

@@ -135,7 +135,12 @@ impl Pipeline {
             batch.insert(0, (entry_of(&date), Waiter::default()));
         }
         if let Some(after_term) = recovery {
-            let force = Command::Maintenance(Maintenance::ForceRecovery { after_term });
+            let (last, log) = (raft.last(), &raft.raw.raft.raft_log);
+            let is_old = |&index: &u64| log.term(index).unwrap_or(0) <= after_term;
+            let after_index = (0..=last.index).rev().find(is_old).unwrap_or(0);
+            let clock = last.clock(unix_s);
+            let force =
+                Command::Maintenance(Maintenance::ForceRecovery { after_term, after_index, clock });
             batch.insert(0, (entry_of(&Record::Command(force, 0)), Waiter::default()));
         }
         let (entries, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();

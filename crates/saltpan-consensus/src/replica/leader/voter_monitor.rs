@@ -164,6 +164,7 @@ pub(in crate::replica) fn log_branch(
         after: raft.last().index,
         id: cx.shared.host.random() as u32,
         cause,
+        after_term: raft.min_last.term,
     });
     // After a renumbering, no address of the old machines may be handed on.
     for (&node, address) in &mut next.addresses {

@@ -123,7 +123,8 @@ impl WatermarkFlush {
     fn draw_panel(&mut self, raft: &RaftNode, state: &StateMachine) {
         let (membership, voter_set) = (state.directory.membership(), &state.voter_set);
         let ever_on_four = all_but_one(&voter_set.voters, |node| raft.match_indexes.of(node));
-        let settled = membership.changed.min(Version(ever_on_four.unwrap_or(u64::MAX)));
+        let settled =
+            membership.changed.min(state.directory.version_of(ever_on_four.unwrap_or(u64::MAX)));
         let source = (membership.changed, voter_set.since);
         if (source, settled) == (self.drawn_from, self.settled) {
             return;
