@@ -69,7 +69,7 @@ class OutcomeUnknown(Error):
 
 
 class InDoubt(Error):
-    """An operator has forced the pool to restart, and it may not be as you left it.
+    """The pool has restarted from disks that may be old, and it may not be as you left it.
 
     Nothing was changed. Without a `name`, your last commits may be missing, and every call fails
     until you run `saltpan doubts accept`. With one, the last change to it may have been refused,

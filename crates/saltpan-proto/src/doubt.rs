@@ -9,10 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::{Reason, Result, TxnId};
 
 /// The times that the directory went on by an operator's word, and could not prove that it had every
-/// confirmed commit. No node knows what is missing then, so each user is stopped until they accept that.
+/// confirmed commit, or was later shown to lack one. No node knows what is missing then, so each user is
+/// stopped until they accept that.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForcedRecoveries {
-    /// For each, oldest first, the date of the last change that the directory had. 0 if it had none.
+    /// For each, oldest first, the date of the last change that the directory had. 0 if it is not known.
     pub last_changes_unix_s: Vec<u64>,
     /// How many of them each user has accepted.
     pub accepted: BTreeMap<u32, usize>,
@@ -28,8 +29,8 @@ impl ForcedRecoveries {
         let times =
             if later.is_empty() { String::new() } else { format!(" {} times", later.len() + 1) };
         Some(format!(
-            "an operator has forced the pool to restart{times}, so commits{} may be missing, and \
-             reads would give the values from before them",
+            "the pool has restarted{times} from disks that may be old, so commits{} may be missing, \
+             and reads would give the values from before them",
             after.unwrap_or_default()
         ))
     }

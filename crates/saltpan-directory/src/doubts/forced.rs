@@ -46,8 +46,11 @@ impl Directory {
             } else {
                 Version(self.version.0 + SKIP_WITHOUT_CLOCK)
             };
-            self.skip_versions(self.version_of(after_index), self.index_of(self.version), first);
-            self.doubt_last_commits();
+            let last_certain = self.version_of(after_index);
+            // If nodes have joined since the restart, the last date is later than the missing commits.
+            let is_late = self.membership().changed > last_certain;
+            self.skip_versions(last_certain, self.index_of(self.version), first);
+            self.doubt_last_commits(self.last_change_unix_s().filter(|_| !is_late));
         }
     }
 
@@ -63,15 +66,14 @@ impl Directory {
     }
 
     /// A batch may lack parts that were confirmed as staged, so none that is open can commit.
-    pub(super) fn doubt_last_commits(&mut self) {
+    pub(super) fn doubt_last_commits(&mut self, after_unix_s: Option<u64>) {
         if Bug::TrustedRecovery.is_planted() {
             return;
         }
-        self.forced_recoveries.last_changes_unix_s.push(self.last_change_unix_s().unwrap_or(0));
+        self.forced_recoveries.last_changes_unix_s.push(after_unix_s.unwrap_or(0));
         let nodes = self.membership().members.keys();
         for batch in Vec::from_iter(nodes.flat_map(|&node| self.open_batches_of(node))) {
-            let why =
-                "an operator has forced the pool to restart, so parts may be missing; run it again";
+            let why = "the pool has restarted from disks that may be old, so parts may be missing; run it again";
             self.refuse(batch, Error::refused(why));
         }
     }

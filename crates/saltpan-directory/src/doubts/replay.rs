@@ -142,7 +142,7 @@ impl Replay {
         for change in linked(std::mem::take(&mut self.changes)) {
             self.add_doubt(change);
         }
-        self.directory.doubt_last_commits();
+        self.directory.doubt_last_commits(self.directory.last_change_unix_s());
         self.directory
     }
 

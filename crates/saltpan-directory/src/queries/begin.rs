@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use saltpan_proto::directory::{BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources};
 use saltpan_proto::{
-    ArrayId, ArrayInfo, ArraySpec, Error, Index, Intent, Opened, Result, Selection, Source, User,
-    Version,
+    ArrayId, ArrayInfo, ArraySpec, Error, Index, Intent, Opened, Reason, Result, Selection, Source,
+    User, Version,
 };
 
 use super::boxed_pages::BoxedPages;
@@ -203,8 +203,8 @@ impl Directory {
                     self.arrays.name(id)
                 )))
             }
-            Some(array) if self.is_uncertain(array, version) => Err(Error::unavailable(format!(
-                "the directory has been rebuilt, and may lack commits of version {version}; begin again"
+            Some(array) if self.is_uncertain(array, version) => Err(Reason::NotKept.error(format!(
+                "the directory has been rebuilt or forced to resume, and may lack commits of version {version}; begin again"
             ))),
             _ => self.at(id, version),
         }
