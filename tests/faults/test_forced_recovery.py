@@ -198,7 +198,9 @@ def test_a_missing_commits_version_and_id_are_not_given_out_again(start_pool, us
 
 
 @pytest.mark.parametrize(("size", "wiped"), [(1, []), (3, []), (5, [3, 4])])
-def test_nobody_is_stopped_by_a_restart_that_needs_no_operator(start_pool, size: int, wiped: list[int]):
+def test_nobody_is_stopped_by_a_restart_that_needs_no_operator(
+    start_pool, size: int, wiped: list[int]
+):
     stand_ins, _ = filled(start_pool, size)
     stand_ins.command("down")
     for node in wiped:

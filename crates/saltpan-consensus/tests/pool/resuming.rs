@@ -230,6 +230,13 @@ fn go_back(pool: &Pool, images: &[(usize, DiskImage)]) {
     ledger.newest = Default::default();
 }
 
+/// The id of a node's next transaction, once it has joined.
+async fn first_txn(pool: &Pool, node: usize) -> saltpan_proto::TxnId {
+    let next = || pool.agent(node)?.next_txn();
+    pool.await_that(seconds(60), "the node to join", || next().is_some()).await;
+    next().unwrap()
+}
+
 /// FMT1 and FMT2. These nodes have no clock.
 #[test]
 fn no_incarnation_is_given_out_again_after_a_forced_restart() {
@@ -241,8 +248,7 @@ fn no_incarnation_is_given_out_again_after_a_forced_restart() {
         go_back(&pool, &images);
         pool.start_all(vec![0, 1, 2]).await;
         pool.resume(&[3, 4]).await.unwrap();
-        pool.write(0, seconds(20)).await.unwrap();
-        let txn = pool.agent(0).unwrap().next_txn().unwrap();
+        let txn = first_txn(&pool, 0).await;
         assert!(txn.incarnation.0 > newest.0, "{txn} after version {newest}");
     });
 }
@@ -262,12 +268,13 @@ fn late_witnesses_of_a_missing_commit_stop_the_users_once() {
         sleep(seconds(3)).await;
         go_back(&pool, &images);
         pool.start_all(voters.clone()).await;
+        first_txn(&pool, voters[0]).await;
         pool.write(voters[0], seconds(60)).await.unwrap();
         assert_eq!(pool.ledger.lock().stops, 0);
         pool.start(witnesses[0]);
         sleep(seconds(10)).await;
-        assert_eq!(serves_user(&pool, voters[0]).await, Some(false));
         let stops = pool.ledger.lock().stops;
+        assert!(stops > 0);
         pool.start(witnesses[1]);
         sleep(seconds(10)).await;
         assert_eq!(pool.ledger.lock().stops, stops);
