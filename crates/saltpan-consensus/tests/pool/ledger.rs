@@ -16,7 +16,8 @@ pub struct Ledger {
     pub newest: (Version, Option<String>),
     /// How many writes a forced recovery has stopped.
     pub stops: u64,
-    /// Whether an operator has ordered a resume or a rebuild. Nothing else may stop a write.
+    /// Whether an operator has ordered a resume or a rebuild, or a witness of a missing commit has
+    /// returned. Nothing else may stop a write.
     pub is_forced: bool,
     pub reads_checked: u64,
     /// Stops the background writers.

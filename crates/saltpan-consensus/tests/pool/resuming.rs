@@ -271,6 +271,8 @@ fn late_witnesses_of_a_missing_commit_stop_the_users_once() {
         first_txn(&pool, voters[0]).await;
         pool.write(voters[0], seconds(60)).await.unwrap();
         assert_eq!(pool.ledger.lock().stops, 0);
+        // No operator has spoken, but from here on a stop is due.
+        pool.ledger.lock().is_forced = true;
         pool.start(witnesses[0]);
         sleep(seconds(10)).await;
         let stops = pool.ledger.lock().stops;
