@@ -221,7 +221,7 @@ def test_one_rank_does_not_clear_the_output_of_another(stand_ins, tmp_path, monk
     with restartable(stand_ins, 2, python(code), "--restart-every", 1) as job:
         errors = job.communicate(timeout=120)[1]
     if how == "nullcontext()":
-        assert "was not let" in errors
+        assert (job.returncode, "was not let" in errors) == (1, True), errors
         assert (tmp_path / "out/0").read_text() == "row"
     else:
         assert (job.returncode, "gone, or shorter" in errors) == (1, True), errors

@@ -115,6 +115,8 @@ class History:
                 if error.reason != "incomplete":
                     raise
                 is_complete = False
+                held = self.snapshots.values()
+                assert any(maker != uid and it.identity.is_deleted for maker, _, it in held)
             named = [it.identity for _, at, it in self.snapshots.values() if at == name]
             for _, _, held in self.snapshots.values():
                 # A purge that succeeds has left none of its user's deleted arrays to others.

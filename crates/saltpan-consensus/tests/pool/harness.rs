@@ -105,6 +105,8 @@ impl Pool {
         saltpan_consensus::found(founder.disk.mount(&founder.host), &pool.config(0)).await.unwrap();
         pool.all().into_iter().for_each(|node| pool.start(node));
         pool.start_resume(0, &[]).await;
+        // A pool's first start has no commit to miss, so it may stop nobody.
+        pool.ledger.lock().is_forced = false;
         pool
     }
 

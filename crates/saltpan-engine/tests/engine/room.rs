@@ -773,6 +773,11 @@ async fn shrink(world: World, counts: [usize; 3], bytes: usize, has_snapshot: bo
     nodes.drain(kept..founders).for_each(|node| node.host.kill());
     // The old version of what is rewritten is kept for five minutes, for a node that has fallen silent.
     wait_s(if nodes.len() == 3 { 360 } else { 60 }).await;
+    // So small a pool restarts only at an operator's word, which stops its users.
+    if founders < 5 {
+        let accept = CatalogChange::AcceptRecovery { is_for_everyone: true };
+        nodes[0].engine.catalog(&operator(), accept).await.unwrap();
+    }
     nodes
 }
 
