@@ -35,7 +35,9 @@ each with 1,500 writes of 4 KiB from one program, under `perf record`.
 | Read by rmp-serde | 7.5% | -2% to +10% in six pairs, at a load of 70 to 110 |
 | Read by type | 4.3 to 4.8% | +0.5% to +2.2% in three pairs, at a load of 20 to 30 |
 
-rmp-serde compiles every kind of value into each type's decoder, which is why ours replaced it. The rest is not nothing, and has not been measured on a quiet machine.
+rmp-serde compiles every kind of value into each type's decoder, which is why ours replaced it. The rest is not nothing.
+On an idle machine, in turn with `668aae01`, `bench/small_commit.py` gave medians of 2.69, 3.29 and 3.59 ms against 2.64, 3.13 and 3.63. That machine drifted by more than the two differ.
+The campaign took 51.8, 53.6 and 50.9 s against 55.3, 51.8 and 53.1.
 A series' row takes five bytes and not four. I checked once that a snapshot stays under a third of the directory's weight, plus 16 KiB: 276 of the directory's 280 tests met that.
 Three others hold many locks, and one has 32,768 recent commits. Locks, outcomes and the history of writes have limits of their own and no weight, so that is no invariant, and no test keeps it.
 

@@ -36,6 +36,7 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `32c8f7d4` | The rules for jobs and the mount | 12 | RUN20 on | 5 | 8 | 0 | 0 | 2 | Not counted | Not counted |
 | `e4d9e49f` | The rule for rights | 8 | RGT | 0 | 0 | 5 | 0 | 3 | Not counted | Not counted |
 | `e4d9e49f` | Format 10, forced recovery, and a recorded check | 18 | FMT | 0 | 4 | 0 | 0 | 1 | Not counted | Not counted |
+| `9c498749` | The undoing of a step's files | 5 | UND | 4 | 2 | 1 | 0 | 5 | 12 | Not counted |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
@@ -54,6 +55,13 @@ Four runs failed. One showed FIN3. In two, the tester's checker objected to `Ran
 which that release never promised; that checker is unchanged, and can fail so again. The undoing of PRG7's fix and the fix of REC32 came after this check.
 
 At `c0e21580`, a tester's timeout cut a run of the project's history checker short of its audit. That record showed violations, as [any record without its audit does](unexplained-failures.md#the-record-of-an-upgrade), and was deleted. The whole run with that seed passed.
+
+Two runs at `e4d9e49f`, under a load of about 200, lost nothing and gave no wrong value, but neither passed. `tests.record` with seed 771301 had three stalls of 10 to 12 s with no fault active.
+`tests.history` with seed 771302 had stalls of 13.5 s with three of six nodes' voters down, which that checker counts as tolerable; it is unchanged.
+
+At `5b04f6ef` the full campaign was right to the bit: plain (47.9 s), with `--team --kill-two` (59.3 s) and with `--drain-one` (55.8 s), one run each.
+
+No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds. Nor has any tried stand-ins under cgroup v2.
 
 No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNX2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
 Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.

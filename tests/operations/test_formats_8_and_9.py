@@ -71,6 +71,7 @@ def test_a_voter_that_crashed_amid_commits_needs_the_others(archive: str, tmp_pa
         assert unsure
         refusal = old.refusal_of(*unsure[0])
         assert "start and stop the pool again with" in refusal
+        assert "empty this node's `dir`" in refusal
         assert f"commit {archive[:8]}" in refusal
 
         # Those that are done still have their checkpoints to give.

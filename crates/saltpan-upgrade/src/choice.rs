@@ -56,7 +56,8 @@ impl Evidence {
             (None, _) | (_, None) => Ok(Some(known)),
             (Some(doubt), Some((node, _))) => bail!(
                 "node {node} stopped amid changes that it did not know to be committed, and {doubt} \
-                 stop all programs, and start and stop the pool again with {release}"
+                 stop all programs, and start and stop the pool again with {release}. If the pool \
+                 already runs this release and is fully protected, empty this node's `dir` instead"
             ),
         }
     }
