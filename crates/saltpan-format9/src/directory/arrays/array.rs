@@ -12,6 +12,7 @@ use super::map::VersionedMap;
 use super::metadata::Metadata;
 use super::mosaic::Mosaics;
 use super::tiles::TileSegment;
+use super::write_history::WriteHistory;
 use crate::directory::budget::{StepBudget, TILE_STEPS};
 use crate::directory::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::directory::series::SeriesTable;
@@ -78,6 +79,13 @@ pub(crate) struct Array {
 }
 
 impl Array {
+    /// Takes the notes out of its maps.
+    pub(super) fn move_notes_to(&mut self, history: &mut WriteHistory) {
+        let all = [self.map.notes.take(), self.overlay.notes.take()].into_iter().flatten();
+        // Nobody can wait for a staging array.
+        history.add(self.id, all.filter(|_| self.target.is_none()));
+    }
+
     pub fn new(id: ArrayId, mut spec: ArraySpec, access: Access, version: Version) -> Self {
         let epoch = Epoch { from: version, until: FOR_EVER, rows: spec.rows(), last_access: None };
         Self {

@@ -150,7 +150,7 @@ impl Arrays {
         self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
         self.description_bytes += array.description_bytes();
         self.copies.add(&array);
-        self.write_history.take_from(&mut array);
+        array.move_notes_to(&mut self.write_history);
         self.by_id.insert(array.id, Arc::new(array));
     }
 
@@ -195,7 +195,7 @@ impl Arrays {
         let before = (array.last_write, array.is_deleted());
         self.copies.remove(array);
         change(array);
-        self.write_history.take_from(array);
+        array.move_notes_to(&mut self.write_history);
         self.copies.add(array);
         let newest = self.successions.newest(id);
         if newest.is_some_and(|it| it != (id, array.access)) && self.tree.is_visible(id) {

@@ -12,7 +12,6 @@ use crate::proto::{ArrayId, Source, Tile, Version};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::array::Array;
 use super::write_log::WriteLog;
 
 /// Which of a map's stamps may be too late.
@@ -64,17 +63,14 @@ impl WriteHistory {
         Self { writes, holes, overstated: OrdMap::new(), unnoted: version }
     }
 
-    /// Takes the notes out of an array's maps.
-    pub(super) fn take_from(&mut self, array: &mut Array) {
-        let all = [array.map.notes.take(), array.overlay.notes.take()].into_iter().flatten();
-        // Nobody can wait for a staging array.
-        for notes in all.filter(|_| array.target.is_none()) {
+    pub(super) fn add(&mut self, id: ArrayId, all: impl Iterator<Item = Box<Notes>>) {
+        for notes in all {
             let Notes { writes, overstated, emptied } = *notes;
-            self.writes.extend(array.id, writes.iter());
-            self.holes.extend(array.id, writes.iter().filter(|it| it.1.source == Source::Hole));
-            emptied.into_iter().for_each(|version| self.holes.forget_through(array.id, version));
+            self.writes.extend(id, writes.iter());
+            self.holes.extend(id, writes.iter().filter(|it| it.1.source == Source::Hole));
+            emptied.into_iter().for_each(|version| self.holes.forget_through(id, version));
             if overstated != Overstated::default() {
-                let known = self.overstated.entry(array.id).or_default();
+                let known = self.overstated.entry(id).or_default();
                 known.add_holes(overstated.holes);
                 known.add_merged(overstated.merged);
             }

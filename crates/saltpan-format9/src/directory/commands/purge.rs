@@ -5,23 +5,15 @@ use std::sync::Arc;
 
 use crate::proto::directory::Rules;
 use crate::proto::{ArrayId, Conflict, Result, User, Version, check_name};
-use serde::{Deserialize, Serialize};
 
 use crate::directory::Directory;
 use crate::directory::arrays::Array;
 use crate::directory::catalog::Unfinished;
 use crate::directory::commands::conditions::is_later;
+use crate::directory::doubts::records::Purge;
 use crate::directory::footprint::{weight_of_copy, weight_of_purged};
 use crate::directory::rules::names::not_owned;
 use crate::directory::snapshot::Snapshot;
-
-/// Which arrays' past is taken away, and up to when.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Purge {
-    pub version: Version,
-    /// The arrays, each with its owner at that version.
-    pub owners: BTreeMap<ArrayId, u32>,
-}
 
 impl Directory {
     /// Removes the array `name` from other users' snapshots, and closes to them every version before

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::proto::{Doubt, Error, Outcome, Reason, Result, STAGING_PREFIX, TxnId, User};
+use crate::proto::{
+    ArrayId, Doubt, Error, Outcome, Reason, Result, STAGING_PREFIX, TxnId, User, Version,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::directory::commands::purge::Purge;
 use crate::directory::snapshot::Snapshot;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +77,14 @@ pub(super) fn with_inner(others: &[Other]) -> Vec<&Other> {
         _ => Vec::new(),
     });
     others.iter().chain(inner).collect()
+}
+
+/// Which arrays' past is taken away, and up to when.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Purge {
+    pub version: Version,
+    /// The arrays, each with its owner at that version.
+    pub owners: BTreeMap<ArrayId, u32>,
 }
 
 impl Other {
