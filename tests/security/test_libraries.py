@@ -96,7 +96,9 @@ def test_a_set_group_id_program_loads_nothing_that_its_caller_names(
     assert printed(program, stand_ins.dir, "/", env=env) == ["planted", "connected"]
     os.chown(program, 0, second_user)
     program.chmod(0o2750)
-    assert printed(program, stand_ins.dir, "/", env=env) == ["connected"]
+    # The kernel ignores that bit once this process has spilled, so also give the group directly.
+    in_group = shutil.which("setpriv"), f"--egid={second_user}", "--keep-groups"
+    assert printed(*in_group, program, stand_ins.dir, "/", env=env) == ["connected"]
 
 
 @pytest.mark.parametrize(
