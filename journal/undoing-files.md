@@ -32,6 +32,24 @@ A script may append to a log that no step writes. A shell opens `> FILE` before 
 
 Against it: a file that is written in place is copied in each step, so a history file that grows for N steps costs N² where blocks cannot be shared. That was not measured.
 
+## Links, moved folders and failed calls (UND1 to UND12)
+
+An independent tester (a model) then found twelve faults. Most came from taking a name for a file.
+
+| Rule | It ends |
+|---|---|
+| A call that cannot make a name does not note a missing one. Withdrawing the note after a failure would race with a rank that makes the file. | UND1 |
+| A write is saved for the file that it reaches. A dangling link is followed. A new hard link only notes the name that it was made from, which is saved at the first write; saving it at once would revert later edits to every linked input. A file with several names has one first length. | UND2, UND3 |
+| A folder that the step moves is its own, and is marked by inode. Names under it had nothing. Whatever takes the name of a removed folder is the step's own too. | UND4, half of UND8 |
+| Whatever loses its name is linked, even if it has been copied, and so comes back as the same inode. On another file system, a symbolic link is copied, and a file gets its group before its mode. | UND5, UND9 |
+| A file that can no longer be written gets its old mode back first. | UND10 |
+
+Still open, each with an expected failure:
+
+- **UND7.** The log knows that a file was opened to write, not that it was written. The calls differ, but the C library's own writes and stores through a mapping pass no hook, and under Slurm nobody is left to compare the file when the job dies. A rename that fails has noted its target in the same way.
+- **UND6** needs a rollback before the rank's script, and **UND8** a wrapper for `mkdtemp`.
+- **UND11** needs a copy that skips holes, and **UND12** a way to set bytes aside that takes no room.
+
 ## Bounds
 
 These are not cases that the pool could never tell.
@@ -41,4 +59,4 @@ These are not cases that the pool could never tell.
 - Files on the own disk of another machine than rank 0's are not undone. One that is longer gets a warning, and one that is shorter is refused.
 - A rank of an earlier attempt that was only paused can still write to a file, since no fence reaches the file system.
 - What a restart's script appends to the standard output before the team forms is set aside with the uncommitted step's lines.
-- Modes, owners and times are not put back, and the temporary files of C's `mkstemp` are taken for older ones.
+- A `chmod` or `chown` is not undone, nor are times. A file that comes back from a copy on another file system loses its owner and ACL, and the temporary files of C's `mkstemp` are taken for older ones.

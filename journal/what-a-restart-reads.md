@@ -26,12 +26,15 @@ Standard input is in no variable, and under `srun` it is always a pipe, so its m
 |---|---|---|
 | A name that the job looks up and then makes, before one loop | Makes it if it is missing | Also chooses its time step by that |
 | Workers that are called transient, or that a library keeps for itself | They keep nothing | They count in a global |
-| A worker or a stream after `declare_restartable()`, so any in C and Fortran | Seeks to its step's record | Reads the next |
+| A worker or a buffered stream after `declare_restartable()`, so any in C and Fortran | Seeks to its step's record | Reads the next |
+
+The last row holds only while a buffer hides the seek. With an unbuffered file the calls differ, as the tester showed: the pool could tell the two apart, and does not look.
 
 `--restart-every 1` with `saltpan diff` shows these; `test_inputs.py` tests that for a name, a transient worker and RUN21.
 
 **RUN21 is open.** Whether a file exists is no input. Python has no audit event for `stat`, and the preloaded library does not wrap it. It could.
 But `Path(out).resolve()` calls `stat` on a future output just as `Path(out).exists()` does, so that would refuse ordinary programs, and only at their restart.
+That argument holds only for `stat`. A call of `access`, or a listing, could be made an input without it; that is not built.
 
 ## A worker's open part (RUN34)
 

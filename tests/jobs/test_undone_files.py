@@ -4,6 +4,7 @@ import os
 import secrets
 import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
@@ -51,6 +52,23 @@ BODIES = {
     "links": "os.link('a', f'hard{n}'); os.symlink(f'{n}.in', 't'); "
     "moment(); os.replace('t', 'latest')",
     "through a link": "os.symlink('a', f'to{n}'); add(f'to{n}', n); add('a', n)",
+    "UND2, rewritten through a new hard link": "os.link('a', 'w'); old = open('a').read(); "
+    "f = open('w', 'w'); moment(); f.write(old + str(n)); f.close(); os.remove('w')",
+    "UND2, appended to through a link to a link": "os.system('ln a v && ln v w && rm v'); "
+    "add('w', n); os.remove('w')",
+    "UND2, written by two old names": "n or os.link('a', 'w'); add('a', n); "
+    "Path('w').write_text(open('a').read() + '.'); moment(); add('a', n)",
+    "UND3, made through dangling links": "os.symlink(f'o{n + 1}', f'd/to{n + 1}'); "
+    "os.symlink(f'd/to{n + 1}', f'out{n + 1}'); add(f'out{n}', n)",
+    "UND4, a folder published, then tidied": "os.mkdir('t'); add('t/f', n); add('t/lock', ''); "
+    "os.rename('t', f'e{n}'); os.remove(f'e{n}/lock')",
+    "UND4, published over an old one, then written": "add('a', sorted(os.listdir('d'))); "
+    "os.mkdir('t'); add(f't/{n}', n); shutil.rmtree('d'); os.rename('t', 'd'); "
+    "Path(f'd/{n}').write_text('x')",
+    "UND4, published with the old one's inode": "add('a', sorted(os.listdir('d'))); "
+    "shutil.rmtree('d'); os.mkdir('t'); add(f't/{n}', n); os.rename('t', 'd')",
+    "UND8, a folder cleared, made again and moved": "shutil.rmtree('d', True); os.mkdir('d'); "
+    "add('d/f', n); moment(); os.rename('d', f'e{n}')",
 }
 MERGE = """parts = sorted(Path().glob('*.in'))
 Path('all').write_text(''.join(map(Path.read_text, parts))); add('a', 'end'); moment()
@@ -185,3 +203,122 @@ def test_a_move_that_could_not_be_undone_fails_before_it_is_made(stand_ins, here
         assert "a restart could not undo its move" in job.communicate(timeout=120)[1]
     assert job.returncode == 1
     assert [it for it in os.listdir() if not it.startswith(".")] == ["results"]
+
+
+@pytest.fixture(params=["here", "on another file system"])
+def folder(request, here) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir=here if request.param == "here" else "/dev/shm") as it:
+        yield Path(it)
+
+
+def stopped(stand_ins, folder: Path, body: str, status: int = 137):
+    """Runs one step in a folder, and kills it at its end. Gives what carries the job on."""
+    code = f"""
+        team.declare_restartable(); os.chdir(sys.argv[1])
+        for step in team.once():
+            {body}
+            os.environ["DIE"] and os.kill(os.getpid(), 9)
+    """
+    command, name = [*python(code), str(folder)], secrets.token_hex(4)
+    if run(stand_ins, name, command, DIE="1") != status:
+        pytest.fail("the first run did not end as planned")
+    return lambda: run(stand_ins, name, command, DIE="")
+
+
+def test_an_input_that_was_missing_can_be_supplied(stand_ins, here):
+    """UND1. Fortran's `status='old'` opens a file in this way."""
+    carry_on = stopped(stand_ins, here, "open('input', 'r+').read()", status=1)
+    (here / "input").write_text("supplied")
+    assert carry_on() == 0
+    assert (here / "input").read_text() == "supplied"
+
+
+@pytest.mark.parametrize("then", ["pass", "os.symlink('new', 'latest')"])
+def test_a_symbolic_link_is_put_back(stand_ins, folder, then):
+    """UND5."""
+    (folder / "latest").symlink_to("old")
+    body = f"assert os.readlink('latest') == 'old'; os.remove('latest'); {then}"
+    assert stopped(stand_ins, folder, body)() == 0
+
+
+def test_a_file_comes_back_with_its_group_and_mode(stand_ins, folder):
+    """UND9."""
+    others = [4242] if os.getuid() == 0 else [it for it in os.getgroups() if it != os.getgid()]
+    secret, group = folder / "secret", [*others, os.getgid()][0]
+    secret.write_text("x")
+    os.chown(secret, -1, group)
+    secret.chmod(0o660)
+    body = "os.environ['DIE'] and (open('secret', 'r+').close(), os.remove('secret'))"
+    assert stopped(stand_ins, folder, body)() == 0
+    assert secret.read_text() == "x"
+    assert (secret.stat().st_gid, secret.stat().st_mode & 0o777) == (group, 0o660)
+
+
+def test_a_file_that_the_step_made_read_only_is_cut_back(stand_ins, here):
+    """UND10. Root may write to it in any case."""
+    (here / "rows").write_text("head ")
+    body = "f = open('rows', 'a'); f.write('row'); f.close(); os.chmod('rows', 0o444)"
+    assert stopped(stand_ins, here, body)() == 0
+    assert (here / "rows").read_text() == "head row"
+
+
+@pytest.mark.open_bug("UND7")
+@pytest.mark.parametrize("mode", ["r", "r+"], ids=["control", "writable"])
+def test_a_file_that_the_step_only_read_keeps_a_later_change(stand_ins, here, mode):
+    (here / "table").write_text("old")
+    carry_on = stopped(stand_ins, here, f"open('table', {mode!r}).read()")
+    (here / "table").write_text("corrected")
+    assert carry_on() == 0
+    assert (here / "table").read_text() == "corrected"
+
+
+@pytest.mark.open_bug("UND6")
+@pytest.mark.parametrize("first", ["true", "cat input"], ids=["control", "read"])
+def test_a_script_finds_the_input_that_its_last_attempt_moved(stand_ins, here, first):
+    (here / "input").write_text("x")
+    script = f'{first} && "$@" && mv input done && [ -z "$DIE" ]'
+    code = "for step in team.once(): open('input').read()"
+    command, name = ["bash", "-c", script, "-", *python(code)], secrets.token_hex(4)
+    assert [run(stand_ins, name, command, DIE=it) for it in ("1", "")] == [1, 0]
+
+
+@pytest.mark.open_bug("UND8")
+def test_a_folder_from_mkdtemp_can_be_moved(stand_ins, here):
+    code = """
+        import ctypes
+        team.declare_restartable()
+        for step in team.once():
+            name = ctypes.create_string_buffer(b"tXXXXXX")
+            ctypes.CDLL(None).mkdtemp(name)
+            os.rename(name.value, b"results")
+    """
+    assert run(stand_ins, secrets.token_hex(4), python(code)) == 0
+
+
+def bytes_taken(files: Iterator[Path]) -> int:
+    return sum(it.lstat().st_blocks * 512 for it in files)
+
+
+@pytest.mark.open_bug("UND11", shows="often")
+def test_the_copy_of_a_sparse_file_is_sparse(stand_ins, here):
+    """It is, where the file system shares blocks or leaves out zeros."""
+    with open("big", "w") as f:
+        f.truncate(16 << 20)
+    stopped(stand_ins, here, "open('big', 'r+').close()")
+    assert bytes_taken(here.glob(".saltpan-undo-*/*")) < 1 << 20
+
+
+@pytest.mark.open_bug("UND12")
+def test_a_rollback_needs_no_room_for_a_further_copy(stand_ins, here):
+    """A limit on the size of new files stands for a disk that the step has filled."""
+    (here / "rows").write_text("head")
+    code = """
+        for step in team.once():
+            if os.environ["DIE"]:
+                with open("rows", "ab") as f:
+                    f.write(bytes(8 << 20))
+                os.kill(os.getpid(), 9)
+    """
+    script = '[ "$DIE" ] || { trap "" XFSZ; ulimit -f 4096; }; exec "$@"'
+    command, name = ["bash", "-c", script, "-", *python(code)], secrets.token_hex(4)
+    assert [run(stand_ins, name, command, DIE=it) for it in ("1", "")] == [137, 0]

@@ -18,6 +18,7 @@ use saltpan_proto::preload::{
 };
 
 use crate::support::{describe, keeping_errno, path_of, warn};
+use crate::undo::Change;
 use crate::{next, undo};
 
 /// Records are dropped while so much is unread, as all is after a job's last loop. Reads go first.
@@ -64,8 +65,8 @@ pub extern "C" fn start(is_late: bool) {
 }
 
 /// What `open` does with these flags.
-pub fn of_flags(flags: usize) -> FileUse {
-    match flags as c_int {
+pub fn of_flags(flags: usize) -> Change {
+    let kind = match flags as c_int {
         flags if flags & libc::O_EXCL != 0 => FileUse::Create,
         flags if flags & libc::O_TRUNC != 0 => FileUse::Anew,
         flags if flags & libc::O_ACCMODE == libc::O_RDONLY => FileUse::Read,
@@ -73,21 +74,24 @@ pub fn of_flags(flags: usize) -> FileUse {
             FileUse::Append
         }
         _ => FileUse::Write,
-    }
+    };
+    Change::new(kind, flags as c_int & libc::O_CREAT != 0)
 }
 
 /// What `fopen` does with this mode.
 ///
 /// # Safety
 /// It must be a C string.
-pub unsafe fn of_mode(mode: usize) -> FileUse {
+pub unsafe fn of_mode(mode: usize) -> Change {
     // SAFETY: the caller's promise.
-    match unsafe { CStr::from_ptr(mode as *const c_char) }.to_bytes() {
+    let mode = unsafe { CStr::from_ptr(mode as *const c_char) }.to_bytes();
+    let kind = match mode {
         [b'w', ..] => FileUse::Anew,
         [b'a', rest @ ..] if !rest.contains(&b'+') => FileUse::Append,
         [b'r', rest @ ..] if !rest.contains(&b'+') => FileUse::Read,
         _ => FileUse::Write,
-    }
+    };
+    Change::new(kind, !mode.starts_with(b"r"))
 }
 
 /// Makes a call that gives -1 if it fails, and logs it otherwise.
@@ -96,14 +100,16 @@ pub unsafe fn of_mode(mode: usize) -> FileUse {
 /// If the call succeeds, `path` must be a C string.
 #[inline]
 pub unsafe fn logged(
-    kind: FileUse,
+    change: Change,
     dir: usize,
     path: usize,
     call: impl FnOnce() -> usize,
 ) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
-        logged_if(kind, (dir as c_int, path as _), call, usize::MAX, |result| result as c_int >= 0)
+        logged_if(change, (dir as c_int, path as _), call, usize::MAX, |result| {
+            result as c_int >= 0
+        })
     }
 }
 
@@ -112,16 +118,21 @@ pub unsafe fn logged(
 /// # Safety
 /// As for [`logged`], but `path` may be null.
 #[inline]
-pub unsafe fn logged_stream(kind: FileUse, path: usize, call: impl FnOnce() -> usize) -> usize {
+pub unsafe fn logged_stream(change: Change, path: usize, call: impl FnOnce() -> usize) -> usize {
     // SAFETY: the caller's promise.
-    unsafe { logged_if(kind, (AT_FDCWD, path as _), call, 0, |result| result != 0) }
+    unsafe { logged_if(change, (AT_FDCWD, path as _), call, 0, |result| result != 0) }
 }
 
 /// Makes a call that gives -1 if it fails, and that only the undo log needs to hear of. An empty path
 /// stands for `dir` itself.
 #[inline]
-pub fn undoable(kind: FileUse, dir: usize, path: usize, call: impl FnOnce() -> usize) -> usize {
-    if LOG[0].load(SeqCst) == 0 || is_saved(kind, (dir as c_int, path as _)) {
+pub fn undoable(
+    change: impl Into<Change>,
+    dir: usize,
+    path: usize,
+    call: impl FnOnce() -> usize,
+) -> usize {
+    if LOG[0].load(SeqCst) == 0 || is_saved(change.into(), (dir as c_int, path as _)) {
         call()
     } else {
         usize::MAX
@@ -129,7 +140,7 @@ pub fn undoable(kind: FileUse, dir: usize, path: usize, call: impl FnOnce() -> u
 }
 
 /// Has the undo log save what a call will change, if one is kept. Sets `errno` if that fails.
-fn is_saved(kind: FileUse, (dir, path): Place) -> bool {
+fn is_saved(change: Change, (dir, path): Place) -> bool {
     let save = || {
         let shown = shown();
         let [pool, record, next] = shown.undo_log.each_ref().map(|it| it.load(SeqCst));
@@ -148,7 +159,7 @@ fn is_saved(kind: FileUse, (dir, path): Place) -> bool {
                     syscall(libc::SYS_pread64, log, to, len, UNDO_BASE_OFFSET)
                 });
             };
-            undo::save(kind, (dir, CStr::from_ptr(path)), [pool, record, next - 1], read_base)
+            undo::save(change, (dir, CStr::from_ptr(path)), [pool, record, next - 1], read_base)
         }
     };
     let code = keeping_errno(save).err().map(|it| it.raw_os_error().unwrap_or(libc::EPERM));
@@ -160,7 +171,7 @@ type Place = (c_int, *const c_char);
 
 #[inline]
 unsafe fn logged_if(
-    kind: FileUse,
+    change: Change,
     (dir, path): Place,
     call: impl FnOnce() -> usize,
     failure: usize,
@@ -169,6 +180,7 @@ unsafe fn logged_if(
     if LOG[0].load(SeqCst) == 0 || path.is_null() {
         return call();
     }
+    let kind = change.kind;
     let before = if kind == FileUse::Read { None } else { keeping_errno(|| describe(dir, path)) };
     let clears = !matches!(kind.general(), FileUse::Read | FileUse::Write);
     // SAFETY: the kernel has found a file of that name, and `errno` is this thread's own.
@@ -181,7 +193,7 @@ unsafe fn logged_if(
             return failure;
         }
     }
-    if kind != FileUse::Read && !is_saved(kind, (dir, path)) {
+    if kind != FileUse::Read && !is_saved(change, (dir, path)) {
         return failure;
     }
     let result = call();

@@ -11,6 +11,7 @@ use saltpan_proto::preload::FileUse;
 use crate::file_log::{logged, logged_stream, of_flags, of_mode, undoable};
 use crate::next::interpose;
 use crate::spans;
+use crate::undo::Change;
 
 /// The kernel refuses a path that has this many bytes before its zero.
 const MAX_PATH_BYTES: usize = libc::PATH_MAX as usize;
@@ -44,13 +45,13 @@ unsafe fn with_copy(path: *const u8, call: impl FnOnce(usize) -> usize) -> usize
 /// As [`reachable`], for a call that a job's rank must hear of.
 #[inline]
 unsafe fn using(
-    kind: FileUse,
+    change: impl Into<Change>,
     dir: usize,
     path: usize,
     call: impl FnOnce(usize) -> usize,
 ) -> usize {
     // SAFETY: the caller's promise.
-    unsafe { reachable(path, |path| logged(kind, dir, path, || call(path))) }
+    unsafe { reachable(path, |path| logged(change.into(), dir, path, || call(path))) }
 }
 
 /// Likewise, for one that moves a file. Each path comes with its folder.
@@ -76,6 +77,23 @@ pub unsafe fn moving(
 unsafe fn linking(dir: usize, path: usize, call: impl FnOnce(usize) -> usize) -> usize {
     // SAFETY: the caller's promise.
     unsafe { reachable(path, |path| undoable(FileUse::Create, dir, path, || call(path))) }
+}
+
+/// Likewise, for both names of a new hard link.
+#[inline]
+unsafe fn hard_linking(
+    (old_dir, old): (usize, usize),
+    (new_dir, new): (usize, usize),
+    flags: usize,
+    call: impl FnOnce(usize, usize) -> usize,
+) -> usize {
+    let change = Change::link(flags & libc::AT_SYMLINK_FOLLOW as usize != 0);
+    // SAFETY: the caller's promise.
+    unsafe {
+        reachable(old, |old| {
+            undoable(change, old_dir, old, || linking(new_dir, new, |new| call(old, new)))
+        })
+    }
 }
 
 interpose! {
@@ -111,7 +129,8 @@ interpose! {
         using(FileUse::Remove, HERE, path, |path| next(path))
     }
     ["truncate", "truncate64"] next(path: usize, len: usize) -> usize {
-        using(if len == 0 { FileUse::Anew } else { FileUse::Write }, HERE, path, |path| next(path, len))
+        let kind = if len == 0 { FileUse::Anew } else { FileUse::Write };
+        using(Change::new(kind, false), HERE, path, |path| next(path, len))
     }
     ["openat", "openat64", "__openat_2", "__openat64_2"]
     next(dir: usize, path: usize, flags: usize, d: usize) -> usize {
@@ -130,12 +149,17 @@ interpose! {
     ["renameat"] next(old_dir: usize, old: usize, new_dir: usize, new: usize) -> usize {
         moving((old_dir, old), (new_dir, new), |old, new| next(old_dir, old, new_dir, new))
     }
-    ["link", "symlink"] next(old: usize, new: usize) -> usize {
+    ["link"] next(old: usize, new: usize) -> usize {
+        hard_linking((HERE, old), (HERE, new), 0, |old, new| next(old, new))
+    }
+    ["symlink"] next(old: usize, new: usize) -> usize {
         reachable(old, |old| linking(HERE, new, |new| next(old, new)))
     }
     ["linkat"]
     next(old_dir: usize, old: usize, new_dir: usize, new: usize, flags: usize) -> usize {
-        reachable(old, |old| linking(new_dir, new, |new| next(old_dir, old, new_dir, new, flags)))
+        hard_linking((old_dir, old), (new_dir, new), flags, |old, new| {
+            next(old_dir, old, new_dir, new, flags)
+        })
     }
     ["symlinkat"] next(old: usize, dir: usize, new: usize) -> usize {
         reachable(old, |old| linking(dir, new, |new| next(old, dir, new)))

@@ -18,6 +18,40 @@ use crate::support::{describe, path_of, warn_in_parts};
 const PATH_BYTES: usize = libc::PATH_MAX as usize;
 const PIECE_BYTES: usize = 64 << 20;
 
+/// What a call will do to a name.
+#[derive(Clone, Copy)]
+pub struct Change {
+    pub kind: FileUse,
+    /// Whether it makes the name if that is missing, and does not fail.
+    pub makes: bool,
+    /// Whether it only gives the file a second name.
+    pub links: bool,
+}
+
+impl Change {
+    pub fn new(kind: FileUse, makes: bool) -> Self {
+        Self { kind, makes, links: false }
+    }
+
+    /// That of the old name of a hard link.
+    pub fn link(follows: bool) -> Self {
+        Self {
+            links: true,
+            ..Self::new(if follows { FileUse::Write } else { FileUse::Move }, false)
+        }
+    }
+
+    fn writes(self) -> bool {
+        matches!(self.kind, FileUse::Write | FileUse::Anew | FileUse::Append)
+    }
+}
+
+impl From<FileUse> for Change {
+    fn from(kind: FileUse) -> Self {
+        Self::new(kind, !matches!(kind, FileUse::Remove | FileUse::Move))
+    }
+}
+
 struct Descriptor(c_int);
 
 impl Drop for Descriptor {
@@ -35,6 +69,20 @@ impl Name {
         let mut name = [0; 80];
         let _ = name[..79].as_mut().write_fmt(text);
         Self(name)
+    }
+
+    fn of_path(path: &[u8], ending: &str) -> Self {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(path);
+        Self::of(format_args!("{:016x}.{ending}", hasher.finish()))
+    }
+
+    fn of_file(file: &libc::stat, ending: &str) -> Self {
+        Self::of(format_args!("{}-{}.{ending}", file.st_dev, file.st_ino))
+    }
+
+    fn of_own_folder(folder: &libc::stat) -> Self {
+        Self::of(format_args!("{}.own", folder.st_ino))
     }
 
     fn text(&self) -> &CStr {
@@ -73,20 +121,43 @@ fn sync(file: &Descriptor) -> Result<()> {
     }
 }
 
+fn read_link<'a>(dir: c_int, path: &CStr, room: &'a mut [u8]) -> Result<&'a CStr> {
+    let (to, most) = (room.as_mut_ptr(), room.len() - 1);
+    // SAFETY: the path is a C string, and there is room for that much.
+    room[checked(unsafe { syscall(libc::SYS_readlinkat, dir, path.as_ptr(), to, most) })?] = 0;
+    Ok(until_zero(room))
+}
+
+/// Resolves the target of a link that leads to nothing. The kernel has found that the chain ends.
+#[inline(never)]
+fn resolve_target(
+    change: Change,
+    link: &Descriptor,
+    real: &mut [u8; PATH_BYTES],
+) -> Option<Option<libc::stat>> {
+    let len = path_of(link.0, &mut real[..PATH_BYTES - 1])?;
+    real[real[..len].iter().rposition(|&it| it == b'/')? + 1] = 0;
+    let folder = open(AT_FDCWD, until_zero(real), O_PATH).ok()?;
+    real.fill(0);
+    resolve(change, (folder.0, read_link(link.0, c"", &mut [0; PATH_BYTES]).ok()?), real)
+}
+
 /// Gives `real` the path, free of links, that a call will change. The inner value is what is there.
 fn resolve(
-    kind: FileUse,
+    change: Change,
     (dir, path): (c_int, &CStr),
     real: &mut [u8; PATH_BYTES],
 ) -> Option<Option<libc::stat>> {
-    let follows = matches!(kind, FileUse::Write | FileUse::Anew | FileUse::Append);
-    let opened = open(dir, path, O_PATH | if follows { 0 } else { O_NOFOLLOW });
+    let opened = open(dir, path, O_PATH | if change.writes() { 0 } else { O_NOFOLLOW });
     if let Some(file) = opened.as_ref().map(|it| it.0).ok().or(path.is_empty().then_some(dir)) {
         path_of(file, &mut real[..PATH_BYTES - 1])?;
         return describe(file, c"".as_ptr()).filter(|it| it.st_nlink > 0).map(Some);
     }
-    if opened.err()?.kind() != ErrorKind::NotFound || open(dir, path, O_PATH | O_NOFOLLOW).is_ok() {
+    if opened.err()?.kind() != ErrorKind::NotFound || !change.makes {
         return None;
+    }
+    if let Ok(link) = open(dir, path, O_PATH | O_NOFOLLOW) {
+        return resolve_target(change, &link, real);
     }
     let whole = path.to_bytes().strip_suffix(b"/").unwrap_or(path.to_bytes());
     let (folder, name) =
@@ -105,19 +176,18 @@ fn resolve(
 #[cold]
 #[inline(never)]
 pub fn save(
-    kind: FileUse,
+    change: Change,
     place: (c_int, &CStr),
     [pool, record, step]: [u64; 3],
     read_base: impl FnOnce(&mut [u8]),
 ) -> Result<()> {
     let mut real = [0; PATH_BYTES];
-    let Some(found) = resolve(kind, place, &mut real) else { return Ok(()) };
-    let real = until_zero(&real);
+    let Some(found) = resolve(change, place, &mut real) else { return Ok(()) };
+    let (kind, real) = (change.kind, until_zero(&real));
     let takes_name = matches!(kind, FileUse::Remove | FileUse::Move | FileUse::Replace);
     let was = match (found.map(|it| it.st_mode & S_IFMT), kind) {
         _ if is_of_the_system(real.to_bytes()) => return Ok(()),
-        (None, FileUse::Remove | FileUse::Move)
-        | (Some(_), FileUse::Create | FileUse::MakeFolder) => {
+        (Some(_), FileUse::Create | FileUse::MakeFolder) => {
             return Ok(());
         }
         (None, FileUse::MakeFolder) => Was::NoFolder,
@@ -127,8 +197,14 @@ pub fn save(
         _ => return Ok(()),
     };
     let folder = Name::of(format_args!("{UNDO_PREFIX}{pool:x}-{record:x}-{step}"));
-    let saved =
-        Log::open(folder.text(), read_base).and_then(|log| log.save(kind, real, was, found));
+    let saved = Log::open(folder.text(), read_base).and_then(|log| match found {
+        Some(file) if change.links => log.put(&Name::of_file(&file, "from"), real).map(drop),
+        Some(file) if change.writes() && file.st_nlink > 1 => {
+            log.save_older_name(kind, &file)?;
+            log.save(kind, real, was, found)
+        }
+        _ => log.save(kind, real, was, found),
+    });
     saved.inspect_err(|error| {
         let why: &[u8] = match error.raw_os_error() {
             None => b" is a folder that this step has not made, and a restart could not undo its move; \
@@ -164,10 +240,54 @@ impl Log {
         open(self.0.0, name.text(), O_PATH | O_NOFOLLOW).is_ok()
     }
 
+    /// Makes an entry with this text, unless it is there. Gives whether it was not.
+    fn put(&self, name: &Name, text: &CStr) -> Result<bool> {
+        // SAFETY: both are C strings.
+        is_first(unsafe {
+            syscall(libc::SYS_symlinkat, text.as_ptr(), self.0.0, name.text().as_ptr())
+        })
+    }
+
+    /// A write through a hard link that the step has made changes the file that it was made from.
+    #[inline(never)]
+    fn save_older_name(&self, kind: FileUse, file: &libc::stat) -> Result<()> {
+        let is_same = |path: &CStr| {
+            describe(AT_FDCWD, path.as_ptr()).is_some_and(|it| it.st_ino == file.st_ino)
+        };
+        match read_link(self.0.0, Name::of_file(file, "from").text(), &mut [0; PATH_BYTES]) {
+            Ok(older) if is_same(older) => self.save(kind, older, Was::File, Some(*file)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Whether the step has brought this name along, by moving a folder of its own.
+    #[inline(never)]
+    fn is_in_moved_folder(&self, path: &[u8]) -> bool {
+        let mut folders = (1..path.len()).filter(|&at| path[at] == b'/').map(|at| &path[..at]);
+        folders.any(|folder| {
+            self.has(&Name::of_path(folder, "was")) && {
+                let mut name = [0; PATH_BYTES];
+                name[..folder.len()].copy_from_slice(folder);
+                describe(AT_FDCWD, name.as_ptr().cast())
+                    .is_some_and(|it| self.has(&Name::of_own_folder(&it)))
+            }
+        })
+    }
+
     fn save(&self, kind: FileUse, path: &CStr, was: Was, found: Option<libc::stat>) -> Result<()> {
-        let (mut is_new, [first, first_device, first_inode]) = self.note(path, was, found)?;
-        if was == Was::Folder && kind == FileUse::Move && first == Was::Folder as u64 {
-            return Err(ErrorKind::Unsupported.into());
+        let is_brought = found.is_some() && self.is_in_moved_folder(path.to_bytes());
+        let (mut is_new, [first, first_device, first_inode]) =
+            self.note(path, if is_brought { Was::Nothing } else { was }, found)?;
+        let (had_folder, gone) =
+            (first == Was::Folder as u64, Name::of_path(path.to_bytes(), "gone"));
+        if had_folder && found.is_none() {
+            self.put(&gone, path)?;
+        }
+        if let Some(folder) = found.filter(|_| was == Was::Folder && kind == FileUse::Move) {
+            if had_folder && !is_brought && !self.has(&gone) {
+                return Err(ErrorKind::Unsupported.into());
+            }
+            is_new |= self.put(&Name::of_own_folder(&folder), path)?;
         }
         if let Some(file) = found.filter(|_| was == Was::File && kind != FileUse::Append) {
             // Each machine has its own number for a shared device.
@@ -176,7 +296,7 @@ impl Log {
             let [link, copy] =
                 ["link", "copy"].map(|it| Name::of(format_args!("{device}-{}.{it}", file.st_ino)));
             // Any other is the step's own, unless the step has moved it here.
-            if (is_first_file || self.has(&link)) && !self.has(&copy) {
+            if is_first_file || self.has(&link) {
                 // SAFETY: both names are C strings.
                 let linked = || unsafe {
                     syscall(
@@ -189,11 +309,14 @@ impl Log {
                     )
                 };
                 let keeps_bytes = !matches!(kind, FileUse::Write | FileUse::Anew);
-                if !(keeps_bytes && is_first(linked()).is_ok()) && file.st_mode & S_IFMT == S_IFREG
-                {
-                    self.copy(path, &copy)?;
+                match keeps_bytes.then(|| is_first(linked())) {
+                    Some(Ok(is_linked)) => is_new |= is_linked,
+                    _ if self.has(&copy) => {}
+                    _ if file.st_mode & S_IFMT == S_IFLNK => {
+                        is_new |= self.copy_link(path, &copy)?
+                    }
+                    _ => is_new |= self.copy(path, &copy).map(|()| true)?,
                 }
-                is_new = true;
             }
         }
         if is_new { sync(&self.0) } else { Ok(()) }
@@ -203,14 +326,13 @@ impl Log {
     /// of the note that counts.
     #[inline(never)]
     fn note(&self, path: &CStr, was: Was, found: Option<libc::stat>) -> Result<(bool, [u64; 3])> {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(path.to_bytes());
-        let name = Name::of(format_args!("{:016x}.was", hasher.finish()));
-        let (device, inode, bytes, mode) =
-            found.map_or((0, 0, 0, 0), |it| (it.st_dev, it.st_ino, it.st_size, it.st_mode));
+        let name = Name::of_path(path.to_bytes(), "was");
+        let (device, inode, mode, group) =
+            found.map_or((0, 0, 0, 0), |it| (it.st_dev, it.st_ino, it.st_mode, it.st_gid));
+        let bytes = found.filter(|_| was == Was::File).map_or(Ok(0), |it| self.first_len(&it))?;
         let mut room = [0u8; PATH_BYTES + 100];
         let mut text = Cursor::new(&mut room[..]);
-        write!(text, "{} {device} {inode} {bytes} {mode} ", was as u8)?;
+        write!(text, "{} {device} {inode} {bytes} {mode} {group} ", was as u8)?;
         text.write_all(path.to_bytes_with_nul())?;
         let (log, name) = (self.0.0, name.text().as_ptr());
         // SAFETY: the names are C strings, and there is room for that much.
@@ -222,6 +344,22 @@ impl Log {
         let mut fields = room.split(|&byte| byte == b' ');
         let mut number = || str::from_utf8(fields.next()?).ok()?.parse().ok();
         Ok((is_new, [(); 3].map(|()| number().unwrap_or(0))))
+    }
+
+    /// A file with several names has the length that it had when the first of them was noted.
+    fn first_len(&self, file: &libc::stat) -> Result<i64> {
+        if file.st_nlink < 2 {
+            return Ok(file.st_size);
+        }
+        let (name, mut room) = (Name::of_file(file, "len"), [0; 24]);
+        self.put(&name, Name::of(format_args!("{}", file.st_size)).text())?;
+        let text = read_link(self.0.0, name.text(), &mut room)?.to_str().unwrap_or_default();
+        Ok(text.parse().unwrap_or(file.st_size))
+    }
+
+    #[inline(never)]
+    fn copy_link(&self, path: &CStr, copy: &Name) -> Result<bool> {
+        self.put(copy, read_link(AT_FDCWD, path, &mut [0; PATH_BYTES])?)
     }
 
     fn copy(&self, path: &CStr, copy: &Name) -> Result<()> {

@@ -121,9 +121,11 @@ pub const UNDO_BASE_OFFSET: usize = 256;
 /// An undo log is a folder, named by this and `POOL-RECORD-STEPS`. The first two are hexadecimal.
 ///
 /// For each name that has been changed since so many steps committed, it has a symbolic link `*.was`.
-/// Its text is the number of a [`Was`], the device, inode, size and mode, and the path, parted by spaces.
+/// Its text is the number of a [`Was`], the device, inode, size, mode and group, and the path, parted by spaces.
 /// `DEVICE-INODE.link` is a hard link to a file that has lost its name, and `DEVICE-INODE.copy` a copy of
-/// one that may have been overwritten, or could not be linked.
+/// one that may have been overwritten, or could not be linked. `INODE.own` marks a folder that the step has
+/// made and moved. Only the preloaded library reads the rest: `*.from` has the name that a hard link was
+/// made from, `*.len` the first length of a file with several names, and `*.gone` a removed folder.
 pub const UNDO_PREFIX: &str = ".saltpan-undo-";
 
 /// What a name had before it was first changed.

@@ -13,7 +13,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use rustix::fs::{self, Access, AtFlags, Mode, OFlags, Timespec, Timestamps};
+use rustix::fs::{self, Access, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps};
 use saltpan_client::{ArrayId, PoolId};
 use saltpan_proto::preload::{UNDO_PREFIX, Was};
 
@@ -108,12 +108,13 @@ struct Note {
     inode: u64,
     bytes: u64,
     mode: u32,
+    group: u32,
     path: PathBuf,
 }
 
 impl Note {
     fn parse(text: &[u8]) -> Option<Self> {
-        let mut fields = text.splitn(6, |&byte| byte == b' ');
+        let mut fields = text.splitn(7, |&byte| byte == b' ');
         let mut number = || str::from_utf8(fields.next()?).ok()?.parse::<u64>().ok();
         Some(Self {
             was: *Was::ALL.get(number()? as usize)?,
@@ -121,57 +122,94 @@ impl Note {
             inode: number()?,
             bytes: number()?,
             mode: number()? as u32,
+            group: number()? as u32,
             path: OsStr::from_bytes(fields.next()?).into(),
         })
     }
 
     fn undo(&self, log: &Path, aside: &Aside<'_>) -> Result<()> {
         let now = self.path.symlink_metadata().ok();
+        // The step's own may have got the inode of one that it removed.
+        let is_same = |it: &Metadata| {
+            it.ino() == self.inode
+                && FileType::from_raw_mode(it.mode()) == FileType::from_raw_mode(self.mode)
+                && !(it.is_dir() && log.join(format!("{}.own", self.inode)).is_symlink())
+        };
+        let is_same = now.as_ref().map(is_same);
         match (self.was, &now) {
             (Was::Nothing, Some(_)) => aside.take()?,
             // It stays if it has others' files.
             (Was::NoFolder, Some(_)) => _ = fs::rmdir(&self.path),
-            (Was::Folder, _) if now.as_ref().is_none_or(|it| it.ino() != self.inode) => {
+            (Was::Folder, _) if is_same != Some(true) => {
                 now.map(|_| aside.take()).transpose()?;
                 fs::mkdir(&self.path, Mode::from_raw_mode(self.mode))?;
             }
-            (Was::File, _) => self.restore(log, now.map(|it| it.ino()), aside)?,
+            (Was::File, _) => self.restore(log, is_same, aside)?,
             _ => return Ok(()),
         }
         self.path.parent().map_or(Ok(()), sync_folder)
     }
 
-    fn restore(&self, log: &Path, inode: Option<u64>, aside: &Aside<'_>) -> Result<()> {
+    /// `is_same` says whether the name has the file that it had, if it has any.
+    fn restore(&self, log: &Path, is_same: Option<bool>, aside: &Aside<'_>) -> Result<()> {
         let [link, copy] = ["link", "copy"].map(|kind| {
             let path = log.join(format!("{}-{}.{kind}", self.device, self.inode));
             path.symlink_metadata().is_ok().then_some(path)
         });
-        if inode != Some(self.inode) {
+        if let Some(target) = copy.as_ref().and_then(|it| it.read_link().ok()) {
+            // It was a symbolic link on another file system.
+            if self.path.read_link().ok().as_ref() != Some(&target) {
+                is_same.map(|_| aside.take()).transpose()?;
+                fs::symlink(target, &self.path)?;
+            }
+            return Ok(());
+        }
+        if is_same != Some(true) {
             // If the log has neither, it was not this job that took the file away.
             if link.is_none() && copy.is_none() {
                 return Ok(());
             }
-            inode.map(|_| aside.take()).transpose()?;
-            match &link {
-                Some(link) => fs::link(link, &self.path)?,
-                None => drop(open(&self.path, OFlags::CREATE, self.mode | 0o200)?),
+            is_same.map(|_| aside.take()).transpose()?;
+            match (&link, &copy) {
+                (Some(link), _) => fs::link(link, &self.path)?,
+                (None, Some(copy)) => self.make_from(copy)?,
+                (None, None) => {}
             }
         }
         if let Some(copy) = copy
             && !are_equal(&copy, &self.path)?
         {
             aside.copy_from(0)?;
-            let mut file = open(&self.path, OFlags::WRONLY | OFlags::TRUNC, 0)?;
+            let mut file = self.open_to_write(OFlags::TRUNC)?;
             std::io::copy(&mut open(&copy, OFlags::RDONLY, 0)?, &mut file)?;
             file.sync_data()?;
         }
         if self.path.symlink_metadata()?.len() > self.bytes {
             aside.copy_from(self.bytes)?;
-            let file = open(&self.path, OFlags::WRONLY, 0)?;
+            let file = self.open_to_write(OFlags::empty())?;
             fs::ftruncate(&file, self.bytes)?;
             file.sync_data()?;
         }
         Ok(())
+    }
+
+    /// Makes the file again. If it cannot have its group, no other group gets that one's rights.
+    fn make_from(&self, copy: &Path) -> Result<()> {
+        let mut file = open(&self.path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, 0o600)?;
+        std::io::copy(&mut open(copy, OFlags::RDONLY, 0)?, &mut file)?;
+        let has_group = fs::fchown(&file, None, Some(Gid::from_raw(self.group))).is_ok();
+        let mode = self.mode & if has_group { 0o777 } else { 0o707 };
+        // Some file systems have no modes.
+        let _ = fs::fchmod(&file, Mode::from_raw_mode(mode));
+        file.sync_all()
+    }
+
+    /// The step may have made the file read-only after it wrote to it.
+    fn open_to_write(&self, flags: OFlags) -> Result<File> {
+        if fs::access(&self.path, Access::WRITE_OK).is_err() {
+            let _ = fs::chmod(&self.path, Mode::from_raw_mode(self.mode));
+        }
+        open(&self.path, OFlags::WRONLY | flags, 0)
     }
 }
 
