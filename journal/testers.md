@@ -59,6 +59,9 @@ At `c0e21580`, a tester's timeout cut a run of the project's history checker sho
 Two runs at `e4d9e49f`, under a load of about 200, lost nothing and gave no wrong value, but neither passed. `tests.record` with seed 771301 had three stalls of 10 to 12 s with no fault active.
 `tests.history` with seed 771302 had stalls of 13.5 s with three of six nodes' voters down, which that checker counts as tolerable; it is unchanged.
 
+After the fixes of those testers' finds, but for UND's, four runs had no lost data or wrong value: `tests.record` with seeds 880417 and 771301 (34,000 confirmed calls), `tests.history` with 880418 (16,868 commits), and `tests.record.jobs` with 880419.
+Seed 771301 had no stall this time, at a load of 55 to 120, but showed REC40. They did not reach power loss, memory caps or upgrades.
+
 At `5b04f6ef` the full campaign was right to the bit: plain (47.9 s), with `--team --kill-two` (59.3 s) and with `--drain-one` (55.8 s), one run each.
 
 No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds. Nor has any tried stand-ins under cgroup v2.
