@@ -79,7 +79,7 @@ Seven tests failed. Five had fallen behind the product, or showed documents that
 - In `test_pending_messages_may_exceed_memory[control]`, node 0 fell silent and lost its lease, so the commit was refused. We had just raised the weight of the run's session by hand, and with it that of its compilers.
   That may have been the cause. It passed 30 times of 30 afterwards.
 
-A second run, with 24 workers in sessions of their own and a few cores of other work, took 4:00 for the builds and 13:51 for the queue. The Rust tests then needed seven minutes more, since at idle priority they had hardly
+A second run, with 24 workers in sessions of their own and a few cores of other work, took 4:00 for the builds and 13:51 for the queue. The Rust tests then needed six minutes more, since at idle priority they had hardly
 moved, and cargo runs their programs in turn. Running the three long ones side by side is the next thing to try. One test failed, because its worker had spilled earlier and so passed `no_new_privs` on to a set-group-ID program.
 
 `costs.tsv` has the shorter of each test's two times. The checkers' runs use whatever cores they get, so they are entered at 2.5 cores, which is an estimate. `make costs` after a quiet run replaces all that with measurements.
