@@ -6,7 +6,6 @@ import saltpan
 from saltpan.housekeeping import restore_snapshot
 
 
-@pytest.mark.open_bug("REC40")
 @pytest.mark.filterwarnings("ignore::UserWarning")
 @pytest.mark.parametrize("case", ["swapped", "control"])
 def test_a_stale_handles_error_has_its_arrays_name(pool: saltpan.Pool, case: str) -> None:

@@ -86,6 +86,9 @@ pub(crate) struct Array {
     /// wherever the group moves.
     #[serde(default)]
     pub last_group: Option<ArrayId>,
+    /// While it has a hidden name, the one that users knew it by before, if any.
+    #[serde(default)]
+    pub known_as: Option<String>,
 }
 
 impl Array {
@@ -114,6 +117,7 @@ impl Array {
             pinners: Pinners::new(),
             epochs: BTreeMap::from([(version, epoch)]),
             last_group: None,
+            known_as: None,
         }
     }
 
@@ -143,7 +147,8 @@ impl Array {
 
     /// How long the texts are that it is charged for.
     pub fn text_bytes(&self) -> usize {
-        self.spec.text_bytes() + self.metadata.text_bytes()
+        let known_as = self.known_as.as_ref().map_or(0, String::len);
+        self.spec.text_bytes() + self.metadata.text_bytes() + known_as
     }
 
     /// The lower one first.

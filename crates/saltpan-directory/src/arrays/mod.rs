@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use saltpan_proto::directory::Pin;
-use saltpan_proto::{ArrayId, Error, Result, Version};
+use saltpan_proto::{ArrayId, Error, Result, STAGING_PREFIX, Version};
 use serde::{Deserialize, Serialize};
 
 use self::array::Pinners;
@@ -122,13 +122,22 @@ impl Arrays {
             return Ok(());
         }
         match self.get(id).zip(read_at).is_some_and(|(it, at)| it.snapshots.contains_key(&at)) {
-            true => self.doubts.check_not_purged(&self.name(id)),
-            false => self.doubts.check_name(&self.name(id)),
+            true => self.doubts.check_not_purged(&self.path(id)),
+            false => self.doubts.check_name(&self.path(id)),
         }
     }
 
-    /// Its name now, or when it was deleted. A batch's staging array has its target's.
+    /// What users are told that it is called: its path, or for one that was hidden and then deleted,
+    /// the last name that they could see.
     pub fn name(&self, id: ArrayId) -> String {
+        let path = self.path(id);
+        let was_deleted_hidden = path.starts_with(STAGING_PREFIX) && !self.tree.is_hidden(id);
+        let record = self.get(id).filter(|_| was_deleted_hidden);
+        record.and_then(|it| it.known_as.clone()).unwrap_or(path)
+    }
+
+    /// Its name now, or when it was deleted. A batch's staging array has its target's.
+    pub fn path(&self, id: ArrayId) -> String {
         let Some(array) = self.get(id) else { return id.to_string() };
         self.tree.name(array.target.unwrap_or(id)).unwrap_or_else(|| array.spec.name.clone())
     }

@@ -105,7 +105,7 @@ impl Directory {
     }
 
     fn free(&mut self, id: ArrayId, is_prompt: bool) {
-        let (name, published_at) = (self.arrays.name(id), self.arrays.published_at(id));
+        let (name, published_at) = (self.arrays.path(id), self.arrays.published_at(id));
         let version = self.version;
         let home = name.rsplit_once('/').filter(|_| is_prompt);
         let last_group = home.and_then(|(home, _)| self.arrays.tree.find(home));

@@ -6,7 +6,9 @@ mod replacing;
 
 use std::collections::BTreeMap;
 
-use saltpan_proto::{Access, ArrayId, Conflict, Edit, Error, Result, Revision, User, check_dims};
+use saltpan_proto::{
+    Access, ArrayId, Conflict, Edit, Error, Result, Revision, STAGING_PREFIX, User, check_dims,
+};
 
 use crate::Directory;
 use crate::arrays::{Array, Metadata};
@@ -247,11 +249,14 @@ impl Directory {
         if user.operator && !created.is_empty() {
             self.catalog.operators.insert(user.uid);
         }
-        self.arrays.tree = tree;
+        let before = std::mem::replace(&mut self.arrays.tree, tree);
         created.into_values().for_each(|record| self.arrays.insert(record));
         let version = self.version;
         for (id, Entry { name, access, metadata }) in entries {
+            let is_hidden = name.starts_with(STAGING_PREFIX);
+            let seen_as = (is_hidden && before.is_visible(id)).then(|| before.name(id)).flatten();
             self.arrays.update(id, |record| {
+                record.known_as = seen_as.or(record.known_as.take()).filter(|_| is_hidden);
                 (record.spec.name, record.access, record.metadata) = (name, access, metadata);
                 record.last_catalog_change = version;
             });
