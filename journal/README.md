@@ -89,6 +89,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [upgrades](upgrades.md) | How does a pool change its format with no old rules kept, and no commit lost? |
 | [compression](compression.md) | How are numeric fields made smaller, cheaply and without loss? |
 | [pco](pco.md) | Should a library replace our codec? |
+| [rice-coding](rice-coding.md) | Which cleverer coding also pays on real fields? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
 | [repair-rates](repair-rates.md) | How near are repair and drains to the limit of the wire? |

@@ -1,18 +1,20 @@
 //! Decoding, which trusts nothing in what it is given.
 
-use bytemuck::{cast_slice, try_cast_slice_mut};
+use bytemuck::{cast_slice, cast_slice_mut, try_cast_slice_mut};
 use multiversion::multiversion;
 
 use crate::masked::Mask;
 use crate::recipe::{RECIPE_BYTES, Recipe};
+use crate::unary::Quotients;
 use crate::word::{Word, as_words, with_word};
-use crate::{packed, planes, predict};
+use crate::{packed, planes, predict, rice};
 
 /// Decodes frames, in any order.
 #[derive(Default)]
 pub struct Decoder {
     aligned: Vec<u64>,
     plane: Vec<u8>,
+    quotients: Quotients,
     unmasked: Vec<u8>,
 }
 
@@ -45,7 +47,7 @@ impl Decoder {
     ) -> Option<()> {
         #[cfg(target_arch = "x86_64")]
         if let Some(one_pass) = crate::x86::OnePass::new(recipe, frame.len()) {
-            return one_pass.decode(encoded, frame);
+            return one_pass.decode(encoded, &mut self.quotients, frame);
         }
         with_word!(recipe.word_bytes, decode(self, recipe, encoded, frame))
     }
@@ -61,10 +63,10 @@ fn decode<W: Word>(
     let count = frame.len() / W::BYTES;
     let (whole, rest) = frame.split_at_mut(count * W::BYTES);
     if let Ok(words) = try_cast_slice_mut::<_, W>(whole) {
-        decode_words(recipe, encoded, &mut work.plane, words)?;
+        decode_words(recipe, encoded, &mut work.plane, &mut work.quotients, words)?;
     } else {
         let words = as_words::<W>(&mut work.aligned, count);
-        decode_words(recipe, encoded, &mut work.plane, words)?;
+        decode_words(recipe, encoded, &mut work.plane, &mut work.quotients, words)?;
         whole.copy_from_slice(cast_slice(words));
     }
     rest.copy_from_slice(encoded.split_off(..rest.len())?);
@@ -76,9 +78,11 @@ fn decode_words<W: Word>(
     recipe: Recipe,
     encoded: &mut &[u8],
     plane: &mut Vec<u8>,
+    quotients: &mut Quotients,
     words: &mut [W],
 ) -> Option<()> {
     match recipe.packed {
+        true if recipe.rice => rice::read(encoded, quotients, cast_slice_mut(words))?,
         true => packed::read(encoded, words)?,
         false => planes::read(encoded, plane, words)?,
     }

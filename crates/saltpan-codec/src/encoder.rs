@@ -1,11 +1,12 @@
 //! Encoding, and the search for a recipe that suits the data.
 
-use bytemuck::{cast_slice_mut, try_cast_slice};
+use bytemuck::{cast_slice, cast_slice_mut, try_cast_slice};
 use multiversion::multiversion;
 
 use crate::recipe::{RECIPE_BYTES, Recipe, WORD_BYTES};
+use crate::unary::Quotients;
 use crate::word::{Word, as_words, with_word};
-use crate::{FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, masked, packed, planes, predict};
+use crate::{FRAME_BYTES, Grain, LARGEST_ENCODED_BYTES, masked, packed, planes, predict, rice};
 
 /// The sizes of word are tried on this much of a frame.
 const SAMPLE_BYTES: usize = 4 << 10;
@@ -38,9 +39,11 @@ pub struct Learnt {
     skips_left: u32,
 }
 
+#[derive(Default)]
 struct Work {
     words: Words,
     plane: Vec<u8>,
+    quotients: Quotients,
     /// The words that a mask leaves.
     unmasked: Vec<u8>,
     encoded: Vec<u8>,
@@ -58,8 +61,7 @@ impl Encoder {
     pub fn new(grain: Grain, learnt: Learnt) -> Self {
         // LZ4 asks for room for its worst case.
         let encoded = vec![0; 2 * FRAME_BYTES];
-        let work =
-            Work { words: Words::default(), plane: Vec::new(), unmasked: Vec::new(), encoded };
+        let work = Work { encoded, ..Work::default() };
         Self { grain, learnt, searches: 0, work }
     }
 
@@ -113,6 +115,7 @@ impl Work {
             row_words: 0,
             packed: false,
             masked: false,
+            rice: false,
         };
         let middle = frame.len() / 2 / SAMPLE_BYTES * SAMPLE_BYTES;
         let sample = &frame[middle..frame.len().min(middle + SAMPLE_BYTES)];
@@ -132,19 +135,18 @@ impl Work {
             with_word!(recipe.word_bytes, packed_len(self, recipe, frame))
         });
 
-        // A mask is a little slower, and planes several times, so they must be smaller by more.
-        let masked = [1, 2].map(|along| Recipe { along, packed: true, masked: true, ..plain });
-        least([packed, plain].into_iter().chain(masked), |recipe| {
+        // A mask and a Rice code are a little slower, and planes several times, so they must be
+        // smaller by more.
+        let mut cost = |recipe: Recipe| {
             let len = self.encode(recipe, frame);
-            let penalty = if recipe.masked {
-                len / 64
-            } else if recipe.packed {
-                0
-            } else {
-                len / 16
-            };
-            len.saturating_add(penalty)
-        })
+            let slower = u8::from(recipe.masked) + 2 * u8::from(recipe.rice);
+            let sixty_fourths = if recipe.packed { usize::from(slower) } else { 4 };
+            len.saturating_add(len / 64 * sixty_fourths)
+        };
+        let masked = [1, 2].map(|along| Recipe { along, packed: true, masked: true, ..plain });
+        let packed = least([packed].into_iter().chain(masked), &mut cost);
+        let rice = (packed.word_bytes == 4).then_some(Recipe { rice: true, ..packed });
+        least([packed, plain].into_iter().chain(rice), cost)
     }
 
     /// Fills `encoded`, and says how far. That is `usize::MAX` if it does not fit.
@@ -165,7 +167,8 @@ impl Work {
     fn encode_residues(&mut self, recipe: Recipe, frame: &[u8], start: usize) -> Option<usize> {
         #[cfg(target_arch = "x86_64")]
         if let Some(one_pass) = crate::x86::OnePass::new(recipe, frame.len()) {
-            return Some(start + one_pass.encode(frame, &mut self.encoded[start..])?);
+            let out = &mut self.encoded[start..];
+            return Some(start + one_pass.encode(frame, &mut self.quotients, out)?);
         }
         Some(start + with_word!(recipe.word_bytes, encode(self, recipe, frame, start))?)
     }
@@ -196,6 +199,7 @@ fn encode<W: Word>(work: &mut Work, recipe: Recipe, frame: &[u8], start: usize) 
     let residues = work.words.residues::<W>(recipe, frame);
     let body = &mut work.encoded[start..];
     let len = match recipe.packed {
+        true if recipe.rice => rice::write(cast_slice(residues), &mut work.quotients, body)?,
         true => packed::write(residues, body)?,
         false => planes::write(residues, &mut work.plane, body)?,
     };

@@ -4,7 +4,8 @@
 //! its row and in the rows before, fail to predict of it. Those residues are small in a smooth field,
 //! and are stored in one of two ways: *packed* into as few bits as each group needs, which is the
 //! faster, or as byte *planes* under LZ4, which copes with values that repeat. Before packing,
-//! a fill value may be *masked* out, so that coastlines cost little.
+//! a fill value may be *masked* out, so that coastlines cost little. Packed words of 32 bits may be
+//! *Rice* coded, which saves about a bit of each.
 
 mod decoder;
 mod encoder;
@@ -13,6 +14,8 @@ mod packed;
 mod planes;
 mod predict;
 mod recipe;
+mod rice;
+mod unary;
 mod word;
 #[cfg(target_arch = "x86_64")]
 mod x86;

@@ -16,24 +16,30 @@ pub(crate) struct Recipe {
     pub packed: bool,
     /// A mask comes first, and the rest applies to the words that it leaves.
     pub masked: bool,
+    /// Packed words of 32 bits are Rice coded.
+    pub rice: bool,
 }
 
 impl Recipe {
     pub fn to_bytes(self) -> [u8; RECIPE_BYTES] {
-        let steps =
-            self.along | self.across << 2 | u8::from(self.packed) << 4 | u8::from(self.masked) << 5;
+        let steps = self.along
+            | self.across << 2
+            | u8::from(self.packed) << 4
+            | u8::from(self.masked) << 5
+            | u8::from(self.rice) << 6;
         let [low, high] = self.row_words.to_le_bytes();
         [self.word_bytes, steps, low, high]
     }
 
     pub fn from_bytes([word_bytes, steps, low, high]: [u8; RECIPE_BYTES]) -> Option<Self> {
         let (along, across) = (steps & 3, steps >> 2 & 3);
-        let (packed, masked) = (steps >> 4 & 1 == 1, steps >> 5 & 1 == 1);
+        let [packed, masked, rice] = [4, 5, 6].map(|bit| steps >> bit & 1 == 1);
         let row_words = u16::from_le_bytes([low, high]);
         let is_known = WORD_BYTES.contains(&word_bytes)
             && along.max(across) <= MAX_ORDER
-            && steps >> 6 == 0
+            && steps >> 7 == 0
+            && (!rice || (packed && word_bytes == 4))
             && (across == 0 || row_words > 0);
-        is_known.then_some(Self { word_bytes, along, across, row_words, packed, masked })
+        is_known.then_some(Self { word_bytes, along, across, row_words, packed, masked, rice })
     }
 }

@@ -112,3 +112,21 @@ proptest! {
         Decoder::default().decode(&mut &encoded[..], &mut vec![0; len]);
     }
 }
+
+/// A walk whose steps are sums of four draws from 256 values. That has 9.25 bits of entropy a step,
+/// and packing each group at the width of its largest takes 10.3.
+#[test]
+fn bell_shaped_steps_take_little_more_than_their_entropy() {
+    let step = |at: u64| {
+        let draws = (xxh3_64(&at.to_le_bytes()) as u32).to_le_bytes();
+        draws.into_iter().map(i32::from).sum::<i32>() - 510
+    };
+    let walk = (0..FRAME_BYTES as u64 / 4).scan(0, |place, at| {
+        *place += step(at);
+        Some(place.to_le_bytes())
+    });
+    let frame = walk.collect::<Vec<_>>().concat();
+    let mut encoder = Encoder::new(Grain { item_bytes: 4, row_bytes: 0 }, Learnt::default());
+    let bits = encoder.encode(&frame).unwrap().len() as f64 * 32.0 / FRAME_BYTES as f64;
+    assert!(bits < 9.8, "{bits}");
+}

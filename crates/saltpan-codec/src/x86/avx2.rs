@@ -5,7 +5,10 @@ use std::arch::x86_64::*;
 use bitpacking::{BitPacker, BitPacker1x};
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
-use super::{GROUP_BYTES, earlier, prefetch};
+use super::{GROUP_BYTES, divide, earlier, next_group, prefetch};
+use crate::packed::GROUP;
+use crate::rice::{Header, bits_below_top};
+use crate::unary::Quotients;
 
 /// Eight words.
 pub(super) const VECTOR_BYTES: usize = 32;
@@ -13,11 +16,13 @@ pub(super) const VECTOR_BYTES: usize = 32;
 const MAX_SHUFFLED_WIDTH: usize = 25;
 
 #[target_feature(enable = "avx2")]
-pub(super) fn encode<const ALONG: usize, const ACROSS: usize>(
+pub(super) fn encode<const ALONG: usize, const ACROSS: usize, const RICE: bool>(
     row_bytes: usize,
     frame: &[u8],
+    quotients: &mut [[u8; GROUP]],
     out: &mut [u8],
-) -> Option<usize> {
+) -> Option<Header> {
+    let mut nonzero_groups = 0;
     let (mut last, mut end) = ([_mm256_setzero_si256(); ALONG], 0);
     for (number, group) in frame.as_chunks::<GROUP_BYTES>().0.iter().enumerate() {
         prefetch(group);
@@ -36,13 +41,75 @@ pub(super) fn encode<const ALONG: usize, const ACROSS: usize>(
             any = _mm256_or_si256(any, *words);
         }
         let any = cast::<_, [u64; 4]>(any).into_iter().fold(0, |any, two| any | two);
-        let width = (u32::BITS - ((any | any >> 32) as u32).leading_zeros()) as usize;
+        let mut width = (u32::BITS - ((any | any >> 32) as u32).leading_zeros()) as usize;
         let (header, body) = out.get_mut(end..)?.split_first_mut()?;
         *header = width as u8;
+        if RICE && width > 0 {
+            (width, *quotients.get_mut(nonzero_groups)?) = split(&mut residues, width);
+            (*header, nonzero_groups) = (width as u8 + 1, nonzero_groups + 1);
+        }
         pack(residues, width, body.first_chunk_mut()?);
         end += 1 + 4 * width;
     }
-    Some(end)
+    Some(Header { nonzero_groups, body_bytes: end })
+}
+
+/// Leaves the low bits of a group of this width. Gives their width, and the quotients.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn split(residues: &mut [__m256i; 4], width: usize) -> (usize, [u8; GROUP]) {
+    let below = bits_below_top(width);
+    let [a, b, c, d] = residues.map(|it| _mm256_srl_epi32(it, _mm_cvtsi32_si128(below as i32)));
+    let tops = _mm256_packus_epi16(_mm256_packus_epi32(a, b), _mm256_packus_epi32(c, d));
+    let tops = _mm256_permutevar8x32_epi32(tops, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7));
+    let (top_bits, quotients) = divide(tops);
+    let mask = _mm256_set1_epi32(((1u32 << (below + top_bits)) - 1) as i32);
+    *residues = residues.map(|words| _mm256_and_si256(words, mask));
+    (below + top_bits, quotients)
+}
+
+/// For each choice among eight bytes: the shuffle that puts those side by side, and the one that undoes it.
+static CHOICES: [[[u8; 8]; 2]; 256] = {
+    // A shuffle gives zero for an index with its top bit set.
+    let mut table = [[[0x80; 8]; 2]; 256];
+    let mut at = 0;
+    while at < 8 * table.len() {
+        let (bits, lane) = (at / 8, at % 8);
+        if bits >> lane & 1 == 1 {
+            let rank = (bits & ((1 << lane) - 1)).count_ones() as usize;
+            (table[bits][0][rank], table[bits][1][lane]) = (lane as u8, rank as u8);
+        }
+        at += 1;
+    }
+    table
+};
+
+#[target_feature(enable = "avx2")]
+#[inline]
+fn shuffle(bytes: __m128i, order: [u8; 8]) -> [u8; 8] {
+    cast(_mm_cvtsi128_si64(_mm_shuffle_epi8(bytes, _mm_cvtsi64_si128(cast(order)))))
+}
+
+#[target_feature(enable = "avx2,popcnt")]
+pub(super) fn write_unary(from: &mut Quotients, groups: usize, out: &mut [u8]) -> Option<usize> {
+    from.write::<8>(groups, out, |numbers| {
+        let numbers = _mm_cvtsi64_si128(cast(numbers));
+        let bits = !_mm_movemask_epi8(_mm_cmpeq_epi8(numbers, _mm_setzero_si128())) as u8;
+        let less = _mm_sub_epi8(numbers, _mm_set1_epi8(1));
+        (bits.into(), shuffle(less, CHOICES[usize::from(bits)][0]))
+    })
+}
+
+#[target_feature(enable = "avx2,popcnt")]
+pub(super) fn read_unary<'a>(
+    into: &'a mut Quotients,
+    groups: usize,
+    encoded: &mut &[u8],
+) -> Option<&'a [[u8; GROUP]]> {
+    into.read::<8>(groups, encoded, |bits, above| {
+        let more = _mm_add_epi8(_mm_cvtsi64_si128(cast(above)), _mm_set1_epi8(1));
+        shuffle(more, CHOICES[usize::from(bits as u8)][1])
+    })
 }
 
 /// Fills the first `4 * width` bytes, and scribbles on the rest.
@@ -75,20 +142,26 @@ fn pack(residues: [__m256i; 4], width: usize, out: &mut [u8; GROUP_BYTES]) {
 }
 
 #[target_feature(enable = "avx2")]
-pub(super) fn decode<const ALONG: usize, const ACROSS: usize>(
+pub(super) fn decode<const ALONG: usize, const ACROSS: usize, const RICE: bool>(
     row_bytes: usize,
     encoded: &mut &[u8],
+    mut quotients: &[[u8; GROUP]],
     frame: &mut [u8],
 ) -> Option<()> {
     let (mut totals, mut rest) = ([_mm256_setzero_si256(); ALONG], *encoded);
     for start in (0..frame.len()).step_by(GROUP_BYTES) {
-        let width = usize::from(*rest.split_off_first().filter(|&&width| width <= 32)?);
+        let (width, high) = next_group::<RICE>(&mut rest, &mut quotients)?;
         let mut vectors = match rest.first_chunk() {
             Some(bits) if width <= MAX_SHUFFLED_WIDTH => unpack(bits, width),
             _ => unpack_slowly(rest.get(..4 * width)?, width),
         };
         rest = &rest[4 * width..];
-        for words in &mut vectors {
+        for (words, high) in vectors.iter_mut().zip(cast::<_, [i64; 4]>(*high)) {
+            if RICE {
+                let high = _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(high));
+                let high = _mm256_sllv_epi32(high, _mm256_set1_epi32(width as i32));
+                *words = _mm256_or_si256(*words, high);
+            }
             let sign = _mm256_srai_epi32::<31>(_mm256_slli_epi32::<31>(*words));
             *words = _mm256_xor_si256(_mm256_srli_epi32::<1>(*words), sign);
             totals.iter_mut().for_each(|total| *words = running_sum(*words, total));

@@ -6,7 +6,10 @@ use std::arch::x86_64::*;
 use bitpacking::{BitPacker, BitPacker1x};
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
-use super::{GROUP_BYTES, earlier, prefetch};
+use super::{GROUP_BYTES, divide, earlier, next_group, prefetch};
+use crate::packed::GROUP;
+use crate::rice::{Header, bits_below_top};
+use crate::unary::Quotients;
 
 /// Sixteen words.
 const VECTOR_BYTES: usize = 64;
@@ -23,13 +26,15 @@ pub(super) fn is_detected() -> bool {
 }
 
 #[target_feature(enable = "avx512vbmi,avx512vbmi2,lzcnt")]
-pub(super) fn encode<const ALONG: usize, const ACROSS: usize>(
+pub(super) fn encode<const ALONG: usize, const ACROSS: usize, const RICE: bool>(
     row_bytes: usize,
     frame: &[u8],
+    quotients: &mut [[u8; GROUP]],
     out: &mut [u8],
-) -> Option<usize> {
+) -> Option<Header> {
+    let mut nonzero_groups = 0;
     let (mut last, mut end) = ([_mm512_setzero_si512(); ALONG], 0);
-    let mut batch = [([_mm512_setzero_si512(); 2], 0); BATCH_GROUPS];
+    let mut batch = [([_mm512_setzero_si512(); 2], 0, 0); BATCH_GROUPS];
     let batches = frame.as_chunks::<GROUP_BYTES>().0.chunks(BATCH_GROUPS);
     for (first, groups) in (0..).step_by(BATCH_GROUPS).zip(batches) {
         for (number, group) in groups.iter().enumerate() {
@@ -48,16 +53,57 @@ pub(super) fn encode<const ALONG: usize, const ACROSS: usize>(
                 );
             }
             let any = _mm512_reduce_or_epi32(_mm512_or_si512(residues[0], residues[1]));
-            batch[number] = (residues, (u32::BITS - any.leading_zeros()) as usize);
+            let width = (u32::BITS - any.leading_zeros()) as usize;
+            batch[number] = (residues, width, width as u8);
         }
-        for &(residues, width) in &batch[..groups.len()] {
+        for (residues, width, first_byte) in &mut batch[..groups.len()] {
+            if RICE && *width > 0 {
+                (*width, *quotients.get_mut(nonzero_groups)?) = split(residues, *width);
+                (*first_byte, nonzero_groups) = (*width as u8 + 1, nonzero_groups + 1);
+            }
+        }
+        for &(residues, width, first_byte) in &batch[..groups.len()] {
             let (header, body) = out.get_mut(end..)?.split_first_mut()?;
-            *header = width as u8;
+            *header = first_byte;
             pack(residues, width, body.first_chunk_mut()?);
             end += 1 + 4 * width;
         }
     }
-    Some(end)
+    Some(Header { nonzero_groups, body_bytes: end })
+}
+
+/// Leaves the low bits of a group of this width. Gives their width, and the quotients.
+#[target_feature(enable = "avx512vbmi,avx512vbmi2,lzcnt")]
+#[inline]
+fn split(residues: &mut Group, width: usize) -> (usize, [u8; GROUP]) {
+    let below = bits_below_top(width);
+    let [first, second] = residues.map(|it| _mm512_srl_epi32(it, _mm_cvtsi32_si128(below as i32)));
+    let low_bytes: [u8; VECTOR_BYTES] = std::array::from_fn(|at| (4 * at) as u8);
+    let tops = _mm512_permutex2var_epi8(first, cast(low_bytes), second);
+    let (top_bits, quotients) = divide(_mm512_castsi512_si256(tops));
+    let mask = _mm512_set1_epi32(((1u32 << (below + top_bits)) - 1) as i32);
+    *residues = residues.map(|words| _mm512_and_si512(words, mask));
+    (below + top_bits, quotients)
+}
+
+#[target_feature(enable = "avx512vbmi,avx512vbmi2,popcnt")]
+pub(super) fn write_unary(from: &mut Quotients, groups: usize, out: &mut [u8]) -> Option<usize> {
+    from.write::<VECTOR_BYTES>(groups, out, |numbers| {
+        let bits = _mm512_test_epi8_mask(cast(numbers), cast(numbers));
+        let less = _mm512_sub_epi8(cast(numbers), _mm512_set1_epi8(1));
+        (bits, cast(_mm512_maskz_compress_epi8(bits, less)))
+    })
+}
+
+#[target_feature(enable = "avx512vbmi,avx512vbmi2,popcnt")]
+pub(super) fn read_unary<'a>(
+    into: &'a mut Quotients,
+    groups: usize,
+    encoded: &mut &[u8],
+) -> Option<&'a [[u8; GROUP]]> {
+    into.read::<VECTOR_BYTES>(groups, encoded, |bits, above| {
+        cast(_mm512_maskz_expand_epi8(bits, _mm512_add_epi8(cast(above), _mm512_set1_epi8(1))))
+    })
 }
 
 /// How eight lanes, each with two words of one width, become bytes.
@@ -116,20 +162,28 @@ fn pack_slowly(residues: [u32; 32], width: usize, out: &mut [u8]) {
 }
 
 #[target_feature(enable = "avx512vbmi,avx512vbmi2")]
-pub(super) fn decode<const ALONG: usize, const ACROSS: usize>(
+pub(super) fn decode<const ALONG: usize, const ACROSS: usize, const RICE: bool>(
     row_bytes: usize,
     encoded: &mut &[u8],
+    mut quotients: &[[u8; GROUP]],
     frame: &mut [u8],
 ) -> Option<()> {
     let (mut totals, mut rest) = ([_mm512_setzero_si512(); ALONG], *encoded);
     let mut padded = [0; GROUP_BYTES];
     for start in (0..frame.len()).step_by(GROUP_BYTES) {
-        let width = usize::from(*rest.split_off_first().filter(|&&width| width <= 32)?);
+        let (width, high) = next_group::<RICE>(&mut rest, &mut quotients)?;
         if rest.len() < GROUP_BYTES {
             padded[..rest.len()].copy_from_slice(rest);
         }
         let mut vectors = unpack(rest.first_chunk().unwrap_or(&padded), width);
         rest = rest.get(4 * width..)?;
+        if RICE {
+            for (words, high) in vectors.iter_mut().zip(cast::<_, [__m128i; 2]>(*high)) {
+                let shift = _mm512_set1_epi32(width as i32);
+                *words =
+                    _mm512_or_si512(*words, _mm512_sllv_epi32(_mm512_cvtepu8_epi32(high), shift));
+            }
+        }
         prefetch(rest);
         prefetch(&frame[start..]);
         let predicted = from_rows::<ACROSS>(frame, start, row_bytes);

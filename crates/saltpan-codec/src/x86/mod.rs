@@ -1,17 +1,20 @@
 //! Packed frames of 32-bit words in one pass, with vector instructions. The bytes are exactly those that
-//! `predict` and `packed` give in several passes, on any processor.
+//! `predict` and `packed` or `rice` give in several passes, on any processor.
 
 mod avx2;
 mod avx512;
 
-use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+use std::arch::x86_64::*;
 
 use bytemuck::{Pod, cast, pod_read_unaligned};
 
+use crate::packed::GROUP;
 use crate::recipe::Recipe;
+use crate::rice::{self, HEADER_BYTES, Header};
+use crate::unary::Quotients;
 
 /// The words that share a width.
-const GROUP_BYTES: usize = 4 * crate::packed::GROUP;
+const GROUP_BYTES: usize = 4 * GROUP;
 /// The processor's own prefetching stops at each page.
 const PREFETCH_BYTES: usize = 2048;
 
@@ -23,19 +26,25 @@ pub(crate) struct OnePass {
     has_avx512: bool,
 }
 
-/// Calls a function with the recipe's orders as constants.
-macro_rules! with_orders {
+/// Calls a function with the recipe's orders, and whether it is a Rice code, as constants.
+macro_rules! with_recipe {
     ($recipe:expr, $module:ident::$function:ident $arguments:tt) => {
+        match $recipe.rice {
+            true => with_recipe!($recipe, true, $module::$function $arguments),
+            false => with_recipe!($recipe, false, $module::$function $arguments),
+        }
+    };
+    ($recipe:expr, $rice:literal, $module:ident::$function:ident $arguments:tt) => {
         match ($recipe.along, $recipe.across) {
-            (0, 0) => $module::$function::<0, 0> $arguments,
-            (0, 1) => $module::$function::<0, 1> $arguments,
-            (0, _) => $module::$function::<0, 2> $arguments,
-            (1, 0) => $module::$function::<1, 0> $arguments,
-            (1, 1) => $module::$function::<1, 1> $arguments,
-            (1, _) => $module::$function::<1, 2> $arguments,
-            (_, 0) => $module::$function::<2, 0> $arguments,
-            (_, 1) => $module::$function::<2, 1> $arguments,
-            (_, _) => $module::$function::<2, 2> $arguments,
+            (0, 0) => $module::$function::<0, 0, $rice> $arguments,
+            (0, 1) => $module::$function::<0, 1, $rice> $arguments,
+            (0, _) => $module::$function::<0, 2, $rice> $arguments,
+            (1, 0) => $module::$function::<1, 0, $rice> $arguments,
+            (1, 1) => $module::$function::<1, 1, $rice> $arguments,
+            (1, _) => $module::$function::<1, 2, $rice> $arguments,
+            (_, 0) => $module::$function::<2, 0, $rice> $arguments,
+            (_, 1) => $module::$function::<2, 1, $rice> $arguments,
+            (_, _) => $module::$function::<2, 2, $rice> $arguments,
         }
     };
 }
@@ -49,33 +58,101 @@ impl OnePass {
             && frame_len.is_multiple_of(GROUP_BYTES)
             && has_rows_of(avx2::VECTOR_BYTES);
         let has_avx512 = has_rows_of(GROUP_BYTES) && avx512::is_detected();
-        (suits && is_x86_feature_detected!("avx2")).then_some(Self {
-            recipe,
-            row_bytes,
-            has_avx512,
-        })
+        (suits && is_x86_feature_detected!("avx2") && is_x86_feature_detected!("popcnt"))
+            .then_some(Self { recipe, row_bytes, has_avx512 })
     }
 
     /// Says how much of `out` that took.
-    pub fn encode(&self, frame: &[u8], out: &mut [u8]) -> Option<usize> {
+    pub fn encode(&self, frame: &[u8], quotients: &mut Quotients, out: &mut [u8]) -> Option<usize> {
+        let Self { recipe, row_bytes, has_avx512 } = *self;
+        let start = if recipe.rice { HEADER_BYTES } else { 0 };
+        let room = quotients.room(if recipe.rice { frame.len() / GROUP_BYTES } else { 0 });
+        let body = out.get_mut(start..)?;
         // SAFETY: `new` found which instructions the processor has.
-        unsafe {
-            match self.has_avx512 {
-                true => with_orders!(self.recipe, avx512::encode(self.row_bytes, frame, out)),
-                false => with_orders!(self.recipe, avx2::encode(self.row_bytes, frame, out)),
+        let header = unsafe {
+            match has_avx512 {
+                true => with_recipe!(recipe, avx512::encode(row_bytes, frame, room, body)),
+                false => with_recipe!(recipe, avx2::encode(row_bytes, frame, room, body)),
             }
+        }?;
+        if !recipe.rice {
+            return Some(header.body_bytes);
         }
+        header.write(out)?;
+        let (groups, end) = (header.nonzero_groups, start + header.body_bytes);
+        // SAFETY: as above.
+        let unary_bytes = unsafe {
+            match has_avx512 {
+                true => avx512::write_unary(quotients, groups, &mut out[end..]),
+                false => avx2::write_unary(quotients, groups, &mut out[end..]),
+            }
+        }?;
+        Some(end + unary_bytes)
     }
 
-    pub fn decode(&self, encoded: &mut &[u8], frame: &mut [u8]) -> Option<()> {
+    pub fn decode(
+        &self,
+        encoded: &mut &[u8],
+        quotients: &mut Quotients,
+        frame: &mut [u8],
+    ) -> Option<()> {
+        if !self.recipe.rice {
+            return self.decode_groups(encoded, &[], frame);
+        }
+        // With what follows it, the last groups can be loaded as whole vectors too.
+        let mut from_body = encoded.get(HEADER_BYTES..)?;
+        let (header, body) = Header::read(encoded, frame.len() / GROUP_BYTES)?;
+        let bytes_after_body = from_body.len() - body.len();
+        // SAFETY: `new` found which instructions the processor has.
+        let quotients = unsafe {
+            match self.has_avx512 {
+                true => avx512::read_unary(quotients, header.nonzero_groups, encoded),
+                false => avx2::read_unary(quotients, header.nonzero_groups, encoded),
+            }
+        }?;
+        self.decode_groups(&mut from_body, quotients, frame)?;
+        (from_body.len() == bytes_after_body).then_some(())
+    }
+
+    fn decode_groups(
+        &self,
+        encoded: &mut &[u8],
+        quotients: &[[u8; GROUP]],
+        frame: &mut [u8],
+    ) -> Option<()> {
+        let Self { recipe, row_bytes, has_avx512 } = *self;
         // SAFETY: `new` found which instructions the processor has.
         unsafe {
-            match self.has_avx512 {
-                true => with_orders!(self.recipe, avx512::decode(self.row_bytes, encoded, frame)),
-                false => with_orders!(self.recipe, avx2::decode(self.row_bytes, encoded, frame)),
+            match has_avx512 {
+                true => with_recipe!(recipe, avx512::decode(row_bytes, encoded, quotients, frame)),
+                false => with_recipe!(recipe, avx2::decode(row_bytes, encoded, quotients, frame)),
             }
         }
     }
+}
+
+/// Reads a group's first byte, and gives the width of what is packed, and the quotients.
+#[inline(always)]
+fn next_group<'a, const RICE: bool>(
+    encoded: &mut &[u8],
+    quotients: &mut &'a [[u8; GROUP]],
+) -> Option<(usize, &'a [u8; GROUP])> {
+    match usize::from(*encoded.split_off_first().filter(|&&byte| byte <= 32)?) {
+        byte @ 1.. if RICE => Some((byte - 1, quotients.split_off_first()?)),
+        width => Some((width, &[0; GROUP])),
+    }
+}
+
+/// From a group's top bytes: how many of their bits are packed, and the quotients that they leave.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn divide(tops: __m256i) -> (usize, [u8; GROUP]) {
+    let sums = _mm256_sad_epu8(tops, _mm256_setzero_si256());
+    let sums = _mm_add_epi32(_mm256_castsi256_si128(sums), _mm256_extracti128_si256::<1>(sums));
+    let sum = _mm_cvtsi128_si32(_mm_add_epi32(sums, _mm_unpackhi_epi64(sums, sums)));
+    let bits = rice::packed_top_bits(sum as usize);
+    let shifted = _mm256_srl_epi16(tops, _mm_cvtsi32_si128(bits as i32));
+    (bits, cast(_mm256_and_si256(shifted, _mm256_set1_epi8((u8::MAX >> bits) as i8))))
 }
 
 /// The group that starts `lag` bytes before `at`, with zeros for what lies outside the frame.
@@ -117,27 +194,39 @@ mod tests {
 
         #[test]
         fn it_agrees_with_the_portable_code_to_the_byte(
-            (along, across, row_words) in (0u8..=2, 0u8..=2, 8u16..150),
-            groups in prop::collection::vec((0u32..=32, any::<[u32; 32]>()), 0..14),
+            (along, across, row_words, rice) in (0u8..=2, 0u8..=2, 8u16..150, any::<bool>()),
+            groups in prop::collection::vec((0u32..=32, 0u32..12, any::<[u32; 32]>()), 0..40),
         ) {
-            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true, masked: false };
-            // Made from residues, so that every width occurs with every prediction.
-            let narrow = |(width, words): (u32, [u32; 32])| words.map(|word| word.unbounded_shr(32 - width));
+            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true, masked: false, rice };
+            // Made from residues, so that every width occurs with every prediction. Most words of a
+            // group are narrower by its `drop`, so that quotients of every size occur.
+            let narrow = |(width, drop, words): (u32, u32, [u32; 32])| {
+                words.map(|word| word.unbounded_shr(32 - width + if word % 16 == 0 { 0 } else { drop }))
+            };
             let residues: Vec<u32> = groups.into_iter().flat_map(narrow).collect();
-            let (mut words, mut expected) = (residues.clone(), vec![0; 4096]);
+            let (mut words, mut expected) = (residues.clone(), vec![0; 8192]);
             predict::from_residues(recipe, &mut words);
-            let len = packed::write(&residues, &mut expected).unwrap();
+            let quotients = &mut Quotients::default();
+            let len = match rice {
+                true => rice::write(&residues, quotients, &mut expected).unwrap(),
+                false => packed::write(&residues, &mut expected).unwrap(),
+            };
+            if rice {
+                let (mut rest, mut back) = (&expected[..len], vec![!0; residues.len()]);
+                prop_assert!(rice::read(&mut rest, quotients, &mut back).is_some());
+                prop_assert!(back == residues && rest.is_empty());
+            }
             let frame: &[u8] = cast_slice(&words);
             let Some(best) = OnePass::new(recipe, frame.len()) else { return Ok(()) };
 
             for codec in [OnePass { has_avx512: false, ..best }, best] {
-                let (mut encoded, mut expected) = (vec![0xff; 4096], &expected[..len]);
-                let len = codec.encode(frame, &mut encoded).unwrap();
+                let (mut encoded, mut expected) = (vec![0xff; 8192], &expected[..len]);
+                let len = codec.encode(frame, quotients, &mut encoded).unwrap();
                 prop_assert_eq!(&encoded[..len], expected);
                 let mut decoded = vec![0xff; frame.len()];
-                prop_assert!(codec.decode(&mut expected, &mut decoded).is_some());
+                prop_assert!(codec.decode(&mut expected, quotients, &mut decoded).is_some());
                 prop_assert!(decoded == frame && expected.is_empty());
-                prop_assert!(len == 0 || codec.decode(&mut &encoded[..len - 1], &mut decoded).is_none());
+                prop_assert!(len == 0 || codec.decode(&mut &encoded[..len - 1], quotients, &mut decoded).is_none());
             }
         }
     }
