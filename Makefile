@@ -18,6 +18,7 @@ SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/run-rust-t
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
 QUICK_RUST_TESTS := array budget cache directory eviction fake frames schema selection series store tile
+RUST_PARTS := consensus engine sim rest
 TIMED_TESTS := tests/limits/test_costs.py tests/security/test_hostile.py
 # Only root can act as a second user. For anyone else those tests are counted as left out.
 NEED_ROOT := $(if $(filter 0,$(shell id -u)),,-- --skip users::)
@@ -78,8 +79,10 @@ build-tools: packages
 build-rust-tests:
 	$(IDLE) cargo test --quiet --locked --workspace --no-run
 
-test-rust: packages build-rust-tests
-	$(APART) cargo test --quiet --locked --workspace --no-fail-fast \
+# Cargo runs one program of tests at a time, and each ends on a few long ones. So the parts run side by side.
+test-rust: $(RUST_PARTS:%=test-rust-%)
+test-rust-%: packages build-rust-tests
+	$(APART) RUST_PART=$* cargo test --quiet --locked --workspace --no-fail-fast \
 		--config 'target."cfg(unix)".runner = ["$(abspath .ci/run-rust-test)"]' $(NEED_ROOT)
 
 # Through another make, so that failures show as they come while the other targets' output is held.
