@@ -14,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from .measurements import MEASUREMENTS
+from .peers import dask, minio
 from .setup import MIB, Setup
 
 NODES = 8
@@ -27,6 +28,7 @@ CASES: dict[str, Callable] = {
     "mmap": MEASUREMENTS["mmap"],
     "dask": MEASUREMENTS["dask"],
     "dask-lz4": MEASUREMENTS["dask_lz4"],
+    "dask-minio": lambda setup: dask.with_store(setup, minio.ZarrOnMinio),
 }
 
 
@@ -55,7 +57,8 @@ def main() -> None:
             os.sync()  # So that none pays for what the last one left unwritten.
             report = CASES[case](setup)
             phases = (f"{it} {report['phases_s'][it]:.2f}" for it in ("stencil", "analyses"))
-            print(f"{case}: {report['wall_s']:.2f} s", *phases, sep=", ", flush=True)
+            memory = f"{report.get('memory_bytes', setup.memory_bytes) // MIB} MiB a node"
+            print(f"{case}: {report['wall_s']:.2f} s", *phases, memory, sep=", ", flush=True)
 
 
 if __name__ == "__main__":

@@ -10,6 +10,8 @@ from pathlib import Path
 from ..setup import MIB, say
 
 LADDER = [1, 1.5, 2, 3, 4, 6, 8]
+NODE_VARIABLE = "BASELINE_NODE"
+"""Tells a process in which cap it runs."""
 
 
 class Caps:
@@ -20,7 +22,7 @@ class Caps:
 
     def on_node(self, node: int) -> list[str]:
         """What to put before a command to run it inside a node's cap."""
-        enter = 'echo $$ > "$0/cgroup.procs" && exec "$@"'
+        enter = f'echo $$ > "$0/cgroup.procs" && {NODE_VARIABLE}={node} exec "$@"'
         return ["/bin/sh", "-c", enter, str(self.groups[node])]
 
     def peak_bytes(self) -> int:

@@ -192,11 +192,10 @@ def with_store(setup: Setup, kind: type[Zarr | Icechunk]) -> dict:
     def run(caps: Caps, memory_bytes: int) -> dict:
         with (
             tempfile.TemporaryDirectory(dir=setup.work) as dir,
+            kind.opened(Path(dir, "store"), caps) as store,
             _cluster(setup, caps, memory_bytes, Path(dir, "spill")),
         ):
-            return _run(
-                setup, kind(Path(dir, "store")), max(memory_bytes // kind.CHUNKS_IN_MEMORY, MIB)
-            )
+            return _run(setup, store, max(memory_bytes // kind.CHUNKS_IN_MEMORY, MIB))
 
     return in_least_memory(f"Dask with {kind.__name__}", setup.nodes, setup.memory_bytes, run)
 

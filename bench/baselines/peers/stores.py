@@ -1,9 +1,12 @@
 """The places where Dask keeps its arrays. None of them syncs."""
 
+import contextlib
 import datetime
 import threading
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Self
 
 import dask.array as da
 import icechunk
@@ -11,6 +14,8 @@ import icechunk.dask
 import numpy as np
 import zarr
 from zarr.codecs import BloscCodec
+
+from .caps import Caps
 
 icechunk.set_logs_filter("error")
 
@@ -23,7 +28,16 @@ def _array(store, name: str, like: da.Array, codec: BloscCodec | None = None) ->
     return array.with_config({"write_empty_chunks": True})
 
 
-class Zarr:
+class InFolder:
+    """A store that needs no server."""
+
+    @classmethod
+    @contextlib.contextmanager
+    def opened(cls, dir: Path, caps: Caps) -> Iterator[Self]:
+        yield cls(dir)
+
+
+class Zarr(InFolder):
     """Files in a directory. A write is neither atomic nor isolated."""
 
     # Dask advises large chunks, but room for several of them for each thread.
@@ -51,7 +65,7 @@ class CompressedZarr(Zarr):
     CODEC = BloscCodec(cname="lz4", shuffle="bitshuffle", typesize=4)
 
 
-class Icechunk:
+class Icechunk(InFolder):
     """A repository in a directory. Each save is one commit of all the workers' chunks."""
 
     CHUNKS_IN_MEMORY = Zarr.CHUNKS_IN_MEMORY
