@@ -63,9 +63,9 @@ def _incomplete(message: str) -> Error:
 
 
 def _left(pool: Client, names: Sequence[str]) -> Iterator[_Left]:
-    """Those that the caller may purge, and anyone's that had one of the names or its dataset."""
+    """Those of the caller and of all who gave them an array, and any with a name or its dataset."""
     connection, operators, uid = pool._connection(), _access.operators(pool), os.geteuid()
-    datasets = {*_datasets_of(connection, names)}
+    datasets, givers = {*_datasets_of(connection, names)}, dict(connection.givers())
     for snapshot, holder in connection.snapshot_owners():
         # An operator reads every version anyway, and their snapshot opens this one to nobody.
         if holder == uid or holder in operators:
@@ -83,7 +83,8 @@ def _left(pool: Client, names: Sequence[str]) -> Iterator[_Left]:
                 continue
             is_open = all(who == holder or mode & _OTHERS_READ for who, _, mode in guards[1:])
             is_near = array.name in names or array.name.rpartition("/")[0] in homes
-            if is_open and (is_near or uid == owner or uid in operators):
+            is_givers = listing.version < givers.get(owner, 0)
+            if is_open and (is_near or is_givers or uid == owner or uid in operators):
                 yield _Left(snapshot, holder, array.name, owner)
 
 

@@ -154,6 +154,7 @@ class Array(Node[_native.ArrayInfo]):
         pattern: Pattern = "sequential",
         timeout: float | None = None,
         key: str | int | None = None,
+        # Off for the reason given at `append`. See journal/repeats-by-labels-and-keys.md.
         allow_repeats: bool = False,
     ) -> Transaction[NDArray[Any]]:
         """Declare a range to read and write. Only the blocks that change are written.
@@ -172,6 +173,9 @@ class Array(Node[_native.ArrayInfo]):
         *,
         timeout: float | None = None,
         key: str | int | None = None,
+        # It spares a Dask task the making of a key; there is no gain to measure. It is off since a
+        # task that runs again then makes its change twice. Use it where that does no harm, as in a
+        # log that is read as a set. See journal/repeats-by-labels-and-keys.md.
         allow_repeats: bool = False,
     ) -> Transaction[NDArray[Any]]:
         """Declare new rows at the end of axis 0. Appenders never wait for each other.

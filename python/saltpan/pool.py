@@ -240,7 +240,15 @@ class Pool(Client):
                 raise
         return self.open_group(name)
 
-    def purge(self, name: str, *more: str, leave_others: bool = False) -> None:
+    def purge(
+        self,
+        name: str,
+        *more: str,
+        # It lets a purge succeed beside colleagues' snapshots of other deleted arrays; there is no
+        # gain to measure. It is off since one may be an earlier form of this array. Use it once you
+        # have read the error's list, and none is. See journal/rights-follow-ids.md.
+        leave_others: bool = False,
+    ) -> None:
         """Remove arrays from other users' snapshots, and close their old versions to them.
 
         This is for their owner, after overwriting or deleting bytes that should not have been

@@ -169,26 +169,73 @@ def test_a_job_may_make_or_clear_what_it_has_looked_up(stand_ins, pool, before):
     assert trials(stand_ins, adding(before, body, "1"))[0].refusals() == []
 
 
-@pytest.mark.open_bug("RUN21")
+LOOKS = {
+    "exists": "os.path.exists(out)",
+    "read if it is there": "np.load(out) if os.path.exists(out) else 0.0",
+    "pathlib": "Path(out).resolve().is_file()",
+    "access": "os.access(out, os.R_OK)",
+    "in the working folder": "out in os.listdir()",
+    "a listing of that": "sum(it == out for it in os.listdir())",
+    "test": "not os.system('test -e ' + out)",
+    "ls": "not os.system(f'ls {out} >/dev/null 2>&1')",
+    "compiled code": "not ctypes.CDLL(None).access(out.encode(), 0)",
+    "in a folder": "os.path.exists(out + '/f')",
+}
+OUT = "import ctypes; from pathlib import Path\nout = home + '.npy'\n"
+SAVE = "np.save(out, 1)"
+
+
+@pytest.mark.parametrize("look", LOOKS)
+def test_a_step_may_not_make_a_file_that_was_looked_for(stand_ins, pool, look):
+    """RUN21."""
+    refusal = first_refusal(stand_ins, adding(f"{OUT}x = {LOOKS[look]}", SAVE, "x"))
+    assert ".npy" in refusal
+    assert "has looked for" in refusal
+
+
+@pytest.mark.parametrize("change", ["os.remove(out)", "os.rename(out, out + '2')"])
+def test_a_step_may_not_remove_a_file_that_was_looked_for(stand_ins, pool, change):
+    before = f"{OUT}for step in team.once(): {SAVE}\nx = os.path.exists(out)"
+    assert "has looked for" in first_refusal(stand_ins, adding(before, change, "x"))
+
+
 @pytest.mark.parametrize(
-    "look",
-    ["os.path.exists(out)", "out in os.listdir()", "not os.system('test -e ' + out)"],
-    ids=["exists", "in the working folder", "test"],
+    ("before", "body"),
+    [
+        ("Path(out).resolve(), os.path.realpath(out)", SAVE),
+        ("import click; click.Path().convert(out, None, None)", SAVE),
+        ("with team.repeatable(): os.path.exists(out)", SAVE),
+        ("for step in team.once(): team.state['had'] = os.path.exists(out)", SAVE),
+        (f"for step in team.once(): {SAVE}\nassert os.path.exists(out)", SAVE),
+        ("assert 'forcing.txt' in os.listdir()", SAVE),
+        ("os.path.isdir(home) or os.mkdir(home)", "np.save(f'{home}/{step.number}', 1)"),
+        ("os.path.exists(out)", f"{SAVE}; os.remove(out)"),
+        ("import pickle; assert pickle.loads(pickle.dumps(os.stat)) in os.supports_fd", SAVE),
+    ],
 )
-def test_a_file_that_a_step_makes_is_not_looked_up_again(stand_ins, pool, look):
-    trials(stand_ins, adding(f"out = home + '.npy'; x = {look}", "np.save(out, 1)", "x"))[
-        0
-    ].refusals()
+def test_other_looks_for_files_are_let_be(stand_ins, pool, before, body):
+    assert trials(stand_ins, adding(OUT + before, body, "1"))[0].refusals() == []
+
+
+def test_one_rank_may_not_make_what_another_ranks_script_has_looked_for(
+    stand_ins, pool, tmp_path, monkeypatch
+):
+    monkeypatch.chdir(tmp_path)
+    code = "for step in team.once(): team.rank or os.mkdir('out')"
+    script = '[ "$SALTPAN_RANK" = 0 ] || [ -d out ]; exec "$@"'
+    with restartable(stand_ins, 2, ["sh", "-c", script, "-", *python(code)]) as job:
+        assert "has looked for" in job.communicate(timeout=120)[1]
+    assert job.returncode == 1
 
 
 @pytest.mark.parametrize(
     "start",
     [
-        "x = os.path.exists(sys.argv[2])",
+        "x = not os.system(f'echo {sys.argv[2]}* | grep -q \"[*]\"')",
         "x = name + '/new' in pool; pool.create(name + '/new', 1)",
         "team.transient('workers'); x = 0; workers = multiprocessing.Pool(1)",
     ],
-    ids=["file", "name that it makes itself", "worker"],
+    ids=["a shell's pattern", "name that it makes itself", "worker"],
 )
 def test_a_tested_restart_shows_a_look_or_a_worker_that_matters(stand_ins, pool, tmp_path, start):
     code = f"""

@@ -262,14 +262,66 @@ def test_a_file_that_the_step_made_read_only_is_cut_back(stand_ins, here):
     assert (here / "rows").read_text() == "head row"
 
 
-@pytest.mark.open_bug("UND7")
-@pytest.mark.parametrize("mode", ["r", "r+"], ids=["control", "writable"])
-def test_a_file_that_the_step_only_read_keeps_a_later_change(stand_ins, here, mode):
+C = "import ctypes; c = ctypes.CDLL(None); c.fopen.restype = ctypes.POINTER(ctypes.c_char); "
+UNCHANGED = {
+    "control": "open('table', 'r').read()",
+    "writable": "open('table', 'r+').read()",
+    "still open": "f = open('table', 'r+'); os.environ['DIE'] or f.close()",
+    "a stream": C + "f = c.fopen(b'table', b'r+'); c.fgetc(f); os.environ['DIE'] or c.fclose(f)",
+    "by a child": "os.system('cat <>table')",
+    "a failed rename onto it": C + "assert c.rename(b'missing', b'table')",
+    "a failed rename of it": C + "assert c.rename(b'table', b'missing/table')",
+    "not replaced": C + "open('t', 'w').close(); assert c.renameat2(-100, b't', -100, b'table', 1)",
+}
+
+
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["edited", "replaced"])
+@pytest.mark.parametrize("case", UNCHANGED)
+def test_a_file_that_the_step_did_not_change_keeps_a_later_change(
+    stand_ins, here, case, is_replaced
+):
+    """UND7."""
     (here / "table").write_text("old")
-    carry_on = stopped(stand_ins, here, f"open('table', {mode!r}).read()")
+    carry_on = stopped(stand_ins, here, UNCHANGED[case])
+    if is_replaced:
+        (here / "table").rename(here / "table~")
     (here / "table").write_text("corrected")
     assert carry_on() == 0
     assert (here / "table").read_text() == "corrected"
+
+
+WRITES = {
+    "write": "os.write(f, b'new')",
+    "pwrite": "os.pwrite(f, b'new', 0)",
+    "writev": "os.writev(f, [b'new'])",
+    "pwritev": "os.pwritev(f, [b'new'], 0)",
+    "sendfile": "os.sendfile(f, os.open('other', 0), 0, 3)",
+    "copy_file_range": "os.copy_file_range(os.open('other', 0), f, 3)",
+    "splice": "r, w = os.pipe(); os.write(w, b'new'); os.splice(r, f, 3)",
+    "fallocate": "os.posix_fallocate(f, 0, 99)",
+    "ftruncate": "os.ftruncate(f, 1)",
+    "mapping": "import mmap; m = mmap.mmap(f, 0); m[0] = 0; m.close()",
+    "dprintf": "assert c.dprintf(f, b'%s%.1f', b'a', ctypes.c_double(2)) == 4; "
+    "assert os.pread(f, 4, 0) == b'a2.0'",
+    "stream": "s = c.fopen(b'table', b'r+'); c.fputs(b'new', s); c.fclose(s)",
+    "a child's stream": "os.system('/bin/echo new 1<>table')",
+    "removed first": "os.remove('table'); os.write(f, b'new')",
+    "moved first": "os.rename('table', 'moved'); os.write(f, b'new')",
+    "after a failed call": "c.rename(b'missing', b'table'); os.write(f, b'new')",
+    "before a failed call": "os.write(f, b'new'); c.rename(b'missing', b'table')",
+    "under a lock": "import fcntl; fcntl.lockf(f, fcntl.LOCK_EX); os.write(f, b'new'); "
+    "assert subprocess.run([sys.executable, '-c', 'import fcntl; "
+    'fcntl.lockf(open("table"), fcntl.LOCK_SH | fcntl.LOCK_NB)\']).returncode',
+}
+
+
+@pytest.mark.parametrize("case", WRITES)
+def test_a_file_is_saved_at_its_first_write(stand_ins, here, case):
+    (here / "table").write_text("old")
+    (here / "other").write_text("new")
+    body = f"{C}import subprocess; assert open('table').read() == 'old'; "
+    body += f"f = os.open('table', os.O_RDWR); {WRITES[case]}; os.close(f)"
+    assert stopped(stand_ins, here, body)() == 0
 
 
 @pytest.mark.open_bug("UND6")
@@ -304,7 +356,7 @@ def test_the_copy_of_a_sparse_file_is_sparse(stand_ins, here):
     """It is, where the file system shares blocks or leaves out zeros."""
     with open("big", "w") as f:
         f.truncate(16 << 20)
-    stopped(stand_ins, here, "open('big', 'r+').close()")
+    stopped(stand_ins, here, "open('big', 'r+b', 0).write(b'x')")
     assert bytes_taken(here.glob(".saltpan-undo-*/*")) < 1 << 20
 
 

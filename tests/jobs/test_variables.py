@@ -297,14 +297,6 @@ REFUSED = {
         "`z`",
         loop("import zarr; z = zarr.zeros(3)", "z[step.number] = 1", "z[:]"),
     ),
-    "own marker": (
-        "if it is there",
-        adding(
-            "first = np.loadtxt(home) if os.path.exists(home) else 0.0",
-            "np.savetxt(home, [step.number + 1])",
-            "first",
-        ),
-    ),
     "netCDF in memory": (
         "`v`",
         loop(
@@ -327,7 +319,7 @@ REFUSED = {
         adding("for step in team.once(): team.state['x'] = 1\nn = len(team.state)", "", "n"),
     ),
 }
-UNFORESEEN = ["deep name", "late import", "snapshot", "Zarr made anew", "own marker"]
+UNFORESEEN = ["deep name", "late import", "snapshot", "Zarr made anew"]
 UNFORESEEN += ["files removed one by one", "folder that others fill", "file moved aside"]
 
 # An undisturbed run cannot know that a restart will take another way.

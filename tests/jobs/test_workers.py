@@ -167,7 +167,7 @@ LATE_PART = """
     [
         (launched, "u.write(np.s_[2:])"),
         (restartable, "u.update(np.s_[2:])"),
-        pytest.param(launched, "u.append(1)", marks=pytest.mark.open_bug("RUN34")),
+        (launched, "u.append(1)"),
     ],
 )
 def test_a_step_does_not_commit_without_a_workers_open_part(stand_ins, pool, start, part):
@@ -188,6 +188,16 @@ def test_a_workers_part_that_has_ended_or_failed_lets_the_step_commit(
     with launched(stand_ins, 1, python(code)) as job:
         job.finish()
     assert pool.open("u")[:].tolist() == [7, 7, written, written]
+
+
+@pytest.mark.parametrize(("last", "rows"), [("", 5), ("raise KeyError", 4)])
+def test_a_workers_append_that_has_ended_or_failed_lets_the_step_commit(
+    stand_ins, pool, last, rows
+):
+    code = LATE_PART.format(part="u.append(1)", last=last, wait="may_end.set(), done.exception()")
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+    assert pool.open("u")[:].tolist() == [7, 7, 0, 0, 7][:rows]
 
 
 CAT = "subprocess.Popen(['cat', 'forcing.txt'], stdout=subprocess.PIPE)"

@@ -83,10 +83,9 @@ def test_the_command_fails_until_it_is_told_to_leave_or_to_take(shared):
     assert not bob_reads(shared)
 
 
-@pytest.mark.open_bug("RGT9", cases=["move_out"], raises=pytest.fail.Exception)
 @pytest.mark.parametrize("change", ["append", append_and_rename, rewrite_and_move, move_out])
 def test_a_new_owners_purge_says_whom_to_ask(shared, change):
-    """RGT3."""
+    """RGT3, RGT9."""
     with acting(shared, ALICE) as alice:
         if change == "append":
             write_step(alice, "d", 8, append_dim="time")
@@ -100,6 +99,34 @@ def test_a_new_owners_purge_says_whom_to_ask(shared, change):
     with acting(shared, CAROL) as carol:
         carol.purge(name)
     assert not bob_reads(shared)
+
+
+def test_a_purge_looks_back_through_every_hand_and_rewrite(shared):
+    """RGT9. What its last owner purges has never been anyone else's."""
+    with acting(shared, ALICE) as alice:
+        name = move_out(alice)
+    for uid in (4242, CAROL):
+        shared.command("chown", "-R", uid, "e")
+    with acting(shared, CAROL) as carol:
+        carol.delete(name)
+        carol.create(name, 1)
+        with pytest.raises(saltpan.Error, match=f"ask uid {ALICE}"):
+            carol.purge(name)
+
+
+def test_a_gift_does_not_bring_the_givers_later_arrays_into_a_purge(stand_ins, pool):
+    with acting(stand_ins, ALICE) as alice:
+        alice.create("given", 1)
+    stand_ins.command("chown", CAROL, "given")
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "d")
+    with acting(stand_ins, BOB) as bob:
+        bob.create_snapshot("bobs", "d")
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "d", 0, mode="w")
+    with acting(stand_ins, CAROL) as carol:
+        carol.purge("given")
+    assert bob_reads(stand_ins) == {7}
 
 
 @pytest.mark.parametrize("why", ["exists", "closed", "a stranger's", "no holder"])

@@ -279,7 +279,7 @@ def test_a_child_that_is_forked_while_a_spill_ends_takes_no_plain_memory_for_it(
             is_after = !strcmp(words[1], "after"), spill = malloc(8 << 20);
             sem_init(&held, 0, 0), sem_init(&forked, 0, 0);
             /* The third function of `Interface`. */
-            void **entry = (void **)dlsym(RTLD_DEFAULT, "saltpan_preload_9") + 2;
+            void **entry = (void **)dlsym(RTLD_DEFAULT, "saltpan_preload_10") + 2;
             mprotect((void *)((long)entry & -4096L), 4096, PROT_READ | PROT_WRITE);
             remove_span = *entry, *entry = hold;
             pthread_t thread;

@@ -129,6 +129,11 @@ pub fn start_file_log() -> bool {
     interface.inspect(|it| (it.start_file_log)(!is_preloaded())).is_some()
 }
 
+/// Sets whether this thread's looks for files are left out of that log, and gives what that was.
+pub fn mute_looks(is_muted: bool) -> bool {
+    interface().is_some_and(|it| (it.mute_looks)(is_muted))
+}
+
 pub(crate) fn add_span(addresses: Range<usize>, keeps_rights: bool) {
     interface().inspect(|it| (it.add_span)(addresses.start, addresses.end, keeps_rights));
 }

@@ -102,7 +102,7 @@ pub use view::{PinnedSpan, View};
 /// What `saltpan-team` needs in order to wait, fork and fail as this crate does.
 pub mod process {
     pub use crate::background::warn;
-    pub use crate::interposer::start_file_log;
+    pub use crate::interposer::{mute_looks, start_file_log};
     pub use crate::interrupt::WaitLimit;
     pub use crate::per_process::PerProcess;
 }

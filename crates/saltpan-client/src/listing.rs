@@ -111,6 +111,12 @@ impl Pool {
         }
     }
 
+    /// See [`Query::Givers`](saltpan_proto::directory::Query::Givers).
+    #[doc(hidden)]
+    pub fn givers(&self) -> Result<Vec<(u32, Version)>> {
+        unpack!(self.call(Call::Givers)?, Reply::Givers(it) => it)
+    }
+
     /// The names of the arrays that their owners have purged from a snapshot, scratch arrays apart.
     #[doc(hidden)]
     pub fn purged_from(&self, snapshot: &str) -> Result<Vec<String>> {

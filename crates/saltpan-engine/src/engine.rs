@@ -383,6 +383,11 @@ impl Engine {
         unpack!(self.0.ask(Query::Doubts { after }).await?, Answer::Doubts(it) => it)
     }
 
+    /// See [`Query::Givers`].
+    pub async fn givers(&self, uid: u32) -> Result<Vec<(u32, Version)>> {
+        unpack!(self.0.ask(Query::Givers { uid }).await?, Answer::Givers(it) => it)
+    }
+
     /// See [`Query::Purged`].
     pub async fn purged(&self, snapshot: String, after: String) -> Result<Vec<String>> {
         check_name_length(&snapshot).and(check_name_length(&after))?;

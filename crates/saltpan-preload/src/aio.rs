@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use libc::{EINPROGRESS, LIO_NOP, LIO_NOWAIT, LIO_READ, LIO_WAIT, LIO_WRITE, timespec};
 
+use crate::first_write::may_write;
 use crate::next::{Next, interpose};
 use crate::spans;
 use crate::staging::{PIECE_BYTES, Staging};
@@ -274,11 +275,17 @@ interpose! {
         if is_in_view(request) { substitute(request, LIO_READ, None) } else { next(request) }
     }
     ["aio_write", "aio_write64"] next(request: *mut Request) -> c_int {
+        if request.as_ref().is_some_and(|it| !may_write(it.file)) {
+            return -1;
+        }
         if is_in_view(request) { substitute(request, LIO_WRITE, None) } else { next(request) }
     }
     ["lio_listio", "lio_listio64"]
     next(mode: c_int, list: *const *mut Request, count: c_int, event: *mut Event) -> c_int {
         let all = listed(list, count);
+        if all.iter().filter_map(|it| it.as_ref()).any(|it| it.operation == LIO_WRITE && !may_write(it.file)) {
+            return -1;
+        }
         match [LIO_WAIT, LIO_NOWAIT].contains(&mode) && all.iter().any(|&it| is_in_view(it)) {
             true => substitute_list(mode, all, event),
             false => next(mode, list, count, event),

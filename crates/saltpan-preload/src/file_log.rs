@@ -7,6 +7,7 @@
 //! Code that clears a file only if it is there does nothing in a first run, and so is not refused then.
 //! After a restart its call fails, and the committed steps' output stays.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_long};
 use std::io::{Cursor, Write};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -18,12 +19,12 @@ use saltpan_proto::preload::{
 };
 
 use crate::support::{describe, keeping_errno, path_of, warn};
-use crate::undo::Change;
-use crate::{next, undo};
+use crate::undo::{Change, Claim};
+use crate::{first_write, next, stdio, syscalls, undo};
 
-/// Records are dropped while so much is unread, as all is after a job's last loop. Reads go first.
+/// Records are dropped while so much is unread, as all is after a job's last loop. Reads and looks go first.
 const MAX_UNREAD_BYTES: i64 = 32 << 20;
-const MAX_UNREAD_BYTES_FOR_READS: i64 = 4 << 20;
+const MAX_UNREAD_BYTES_FOR_READS: i64 = 16 << 20;
 const MAX_RECORD_BYTES: usize = libc::PATH_MAX as usize + 64;
 /// No ordinary file has a seal.
 const SEALS: c_int = libc::F_SEAL_SHRINK;
@@ -33,12 +34,30 @@ const CALLS: &[&CStr] = &[
     c"__openat64_2", c"creat", c"creat64", c"fopen", c"fopen64", c"freopen", c"freopen64", c"unlink",
     c"unlinkat", c"remove", c"truncate", c"truncate64", c"rename", c"renameat", c"renameat2",
     c"ftruncate", c"ftruncate64", c"mkdir", c"mkdirat", c"rmdir", c"link", c"linkat", c"symlink",
-    c"symlinkat",
+    c"symlinkat", c"access", c"eaccess", c"euidaccess", c"faccessat", c"stat", c"stat64", c"lstat",
+    c"lstat64", c"fstatat", c"fstatat64", c"statx", c"__xstat", c"__xstat64", c"__lxstat", c"__lxstat64",
+    c"__fxstatat", c"__fxstatat64",
 ];
 
 /// The log's process, or zero; its descriptor there; and its inode.
 static LOG: [AtomicU64; 3] = [const { AtomicU64::new(0) }; _];
 static IS_REPEATABLE: AtomicBool = AtomicBool::new(false);
+/// Whether the writes of the C library's streams pass [`first_write`].
+static SEES_STREAMS: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static ARE_LOOKS_MUTED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub extern "C" fn mute_looks(is_muted: bool) -> bool {
+    ARE_LOOKS_MUTED.replace(is_muted)
+}
+
+/// Whether this process belongs to a restartable job.
+#[inline]
+pub fn is_kept() -> bool {
+    LOG[0].load(SeqCst) != 0
+}
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -52,6 +71,7 @@ extern "C" fn inherit() {
         IS_REPEATABLE
             .store(std::env::var_os(REPEATABLE_VARIABLE).is_some_and(|it| it == "1"), SeqCst);
         std::sync::LazyLock::force(&LIBRARY_PLACES);
+        SEES_STREAMS.fetch_or(stdio::wrap_writes(), SeqCst);
         LOG.iter().zip(log).for_each(|(to, it)| to.store(it, SeqCst));
     }
 }
@@ -60,7 +80,9 @@ pub extern "C" fn start(is_late: bool) {
     static WRAP: std::sync::Once = std::sync::Once::new();
     inherit();
     if is_late {
-        WRAP.call_once(|| next::wrap_direct_calls(CALLS));
+        WRAP.call_once(|| {
+            next::wrap_direct_calls(&[CALLS, first_write::CALLS, &syscalls::WRITES].concat())
+        });
     }
 }
 
@@ -75,7 +97,9 @@ pub fn of_flags(flags: usize) -> Change {
         }
         _ => FileUse::Write,
     };
-    Change::new(kind, flags as c_int & libc::O_CREAT != 0)
+    // Direct I/O may reach the kernel by a ring, and so pass no wrapper.
+    let may_only_read = flags as c_int & (libc::O_ACCMODE | libc::O_DIRECT) == libc::O_RDWR;
+    Change { may_only_read, ..Change::new(kind, flags as c_int & libc::O_CREAT != 0) }
 }
 
 /// What `fopen` does with this mode.
@@ -91,7 +115,7 @@ pub unsafe fn of_mode(mode: usize) -> Change {
         [b'r', rest @ ..] if !rest.contains(&b'+') => FileUse::Read,
         _ => FileUse::Write,
     };
-    Change::new(kind, !mode.starts_with(b"r"))
+    Change { may_only_read: true, ..Change::new(kind, !mode.starts_with(b"r")) }
 }
 
 /// Makes a call that gives -1 if it fails, and logs it otherwise.
@@ -108,7 +132,7 @@ pub unsafe fn logged(
     // SAFETY: the caller's promise.
     unsafe {
         logged_if(change, (dir as c_int, path as _), call, usize::MAX, |result| {
-            result as c_int >= 0
+            Some(result as c_int).filter(|&it| it >= 0)
         })
     }
 }
@@ -119,8 +143,30 @@ pub unsafe fn logged(
 /// As for [`logged`], but `path` may be null.
 #[inline]
 pub unsafe fn logged_stream(change: Change, path: usize, call: impl FnOnce() -> usize) -> usize {
-    // SAFETY: the caller's promise.
-    unsafe { logged_if(change, (AT_FDCWD, path as _), call, 0, |result| result != 0) }
+    // SAFETY: the caller's promise, and the call has given a stream.
+    unsafe {
+        let descriptor = |result| (result != 0).then(|| libc::fileno(result as _));
+        logged_if(change, (AT_FDCWD, path as _), call, 0, descriptor)
+    }
+}
+
+/// Logs a call that has looked for a file, and gives its result.
+///
+/// # Safety
+/// If the kernel has read `path`, it must be a C string or null.
+#[inline]
+pub unsafe fn looking(dir: usize, path: usize, result: usize) -> usize {
+    let is_missing = || {
+        matches!(std::io::Error::last_os_error().raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR))
+    };
+    if is_kept() && path != 0 && (result as c_int == 0 || is_missing()) && !ARE_LOOKS_MUTED.get() {
+        // SAFETY: the caller's promise.
+        let path = unsafe { CStr::from_ptr(path as _) };
+        if !path.is_empty() {
+            keeping_errno(|| note(FileUse::Look, dir as c_int, path, None));
+        }
+    }
+    result
 }
 
 /// Makes a call that gives -1 if it fails, and that only the undo log needs to hear of. An empty path
@@ -132,15 +178,42 @@ pub fn undoable(
     path: usize,
     call: impl FnOnce() -> usize,
 ) -> usize {
-    if LOG[0].load(SeqCst) == 0 || is_saved(change.into(), (dir as c_int, path as _)) {
-        call()
-    } else {
-        usize::MAX
+    if !is_kept() {
+        return call();
     }
+    let Some(claim) = saved(change.into(), (dir as c_int, path as _), is_excused) else {
+        return usize::MAX;
+    };
+    let result = call();
+    if (result as c_int) < 0 {
+        withdraw(claim);
+    }
+    result
 }
 
-/// Has the undo log save what a call will change, if one is kept. Sets `errno` if that fails.
-fn is_saved(change: Change, (dir, path): Place) -> bool {
+/// Saves and logs a file that is about to be written through a descriptor, for the first time. It was
+/// opened outside any repeatable block. Sets `errno` if that fails.
+#[cold]
+pub fn is_saved_through(file: c_int) -> bool {
+    let is_saved = saved(FileUse::Write.into(), (file, c"".as_ptr()), |_| false).is_some();
+    if is_saved {
+        keeping_errno(|| note(FileUse::Write, file, c"", describe(file, c"".as_ptr())));
+    }
+    is_saved
+}
+
+fn read_base(to: &mut [u8]) {
+    let (to, len) = (to.as_mut_ptr(), to.len() - UNDO_BASE_OFFSET);
+    // SAFETY: there is room for that much of the log.
+    with_log(i64::MAX, |log| unsafe { syscall(libc::SYS_pread64, log, to, len, UNDO_BASE_OFFSET) });
+}
+
+/// Has the undo log save what a call will change, if one is kept. `None`, with `errno` set, if that fails.
+fn saved(
+    change: Change,
+    (dir, path): Place,
+    is_excused: fn(&Shown) -> bool,
+) -> Option<Option<Claim>> {
     let save = || {
         let shown = shown();
         let [pool, record, next] = shown.undo_log.each_ref().map(|it| it.load(SeqCst));
@@ -149,22 +222,32 @@ fn is_saved(change: Change, (dir, path): Place) -> bool {
                 && std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
         };
         if next == 0 || is_excused(&shown) || path.is_null() || is_bad() {
-            return Ok(());
+            return Ok(None);
         }
-        // SAFETY: the kernel has read the path, and there is room for that much of the log.
-        unsafe {
-            let read_base = |to: &mut [u8]| {
-                let (to, len) = (to.as_mut_ptr(), to.len() - UNDO_BASE_OFFSET);
-                with_log(i64::MAX, |log| {
-                    syscall(libc::SYS_pread64, log, to, len, UNDO_BASE_OFFSET)
-                });
-            };
-            undo::save(change, (dir, CStr::from_ptr(path)), [pool, record, next - 1], read_base)
-        }
+        // SAFETY: the kernel has read the path.
+        undo::save(
+            change,
+            (dir, unsafe { CStr::from_ptr(path) }),
+            [pool, record, next - 1],
+            read_base,
+        )
     };
-    let code = keeping_errno(save).err().map(|it| it.raw_os_error().unwrap_or(libc::EPERM));
+    let code = |error: &std::io::Error| error.raw_os_error().unwrap_or(libc::EPERM);
     // SAFETY: it is this thread's own.
-    code.inspect(|&code| unsafe { *libc::__errno_location() = code }).is_none()
+    keeping_errno(save).inspect_err(|it| unsafe { *libc::__errno_location() = code(it) }).ok()
+}
+
+/// A call that has failed has changed nothing.
+fn withdraw(claim: Option<Claim>) {
+    claim.inspect(|it| keeping_errno(|| it.withdraw(read_base)));
+}
+
+/// Whether an open is of a file that exists, and is to count as a write only once something is written.
+fn is_deferred(change: Change, before: Option<&libc::stat>) -> bool {
+    let is_undone = |shown: Shown| shown.undo_log[2].load(SeqCst) != 0 && !is_excused(&shown);
+    (change.kind == FileUse::Write && change.may_only_read && SEES_STREAMS.load(SeqCst))
+        && before.is_some_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFREG)
+        && is_undone(keeping_errno(shown))
 }
 
 type Place = (c_int, *const c_char);
@@ -175,9 +258,9 @@ unsafe fn logged_if(
     (dir, path): Place,
     call: impl FnOnce() -> usize,
     failure: usize,
-    has_succeeded: impl FnOnce(usize) -> bool,
+    descriptor_of: impl FnOnce(usize) -> Option<c_int>,
 ) -> usize {
-    if LOG[0].load(SeqCst) == 0 || path.is_null() {
+    if !is_kept() || path.is_null() {
         return call();
     }
     let kind = change.kind;
@@ -193,13 +276,21 @@ unsafe fn logged_if(
             return failure;
         }
     }
-    if kind != FileUse::Read && !is_saved(change, (dir, path)) {
-        return failure;
-    }
+    let is_deferred = is_deferred(change, before.as_ref());
+    let kind = if is_deferred { FileUse::Read } else { kind };
+    let claim =
+        if kind == FileUse::Read { Some(None) } else { saved(change, (dir, path), is_excused) };
+    let Some(claim) = claim else { return failure };
     let result = call();
+    let descriptor = descriptor_of(result);
+    match descriptor {
+        Some(file) if is_deferred => first_write::defer(file),
+        Some(_) => {}
+        None => withdraw(claim),
+    }
     // `rm -f` finds nothing in a first run, and the steps' output after a restart.
     let is_missing = || std::io::Error::last_os_error().raw_os_error() == Some(libc::ENOENT);
-    if has_succeeded(result) || kind == FileUse::Remove && is_missing() {
+    if descriptor.is_some() || kind == FileUse::Remove && is_missing() {
         // SAFETY: the caller's promise.
         keeping_errno(|| note(kind, dir, unsafe { CStr::from_ptr(path) }, before));
     }
@@ -236,7 +327,12 @@ fn may_be_committed(file: &libc::stat) -> bool {
 #[inline(never)]
 fn note(kind: FileUse, dir: c_int, path: &CStr, before: Option<libc::stat>) -> Option<()> {
     let name = path.to_bytes();
-    if is_of_the_system(name) || kind == FileUse::Read && name.ends_with(b".py") {
+    let only_reads = matches!(kind, FileUse::Read | FileUse::Look);
+    let is_free = |shown: Shown| shown.step.load(SeqCst) != 0 || is_excused(&shown);
+    if is_of_the_system(name)
+        || only_reads && name.ends_with(b".py")
+        || kind == FileUse::Look && is_free(shown())
+    {
         return None;
     }
     let before = if kind == FileUse::Read { describe(dir, path.as_ptr()) } else { before };
@@ -262,8 +358,7 @@ fn note(kind: FileUse, dir: c_int, path: &CStr, before: Option<libc::stat>) -> O
     if is_of_the_system(whole) || kind == FileUse::Read && is_in_hidden_folder(whole) {
         return None;
     }
-    let most_bytes =
-        if kind == FileUse::Read { MAX_UNREAD_BYTES_FOR_READS } else { MAX_UNREAD_BYTES };
+    let most_bytes = if only_reads { MAX_UNREAD_BYTES_FOR_READS } else { MAX_UNREAD_BYTES };
     // SAFETY: the record is this long.
     with_log(most_bytes, |log| unsafe { syscall(libc::SYS_write, log, room.as_ptr(), len) })
 }

@@ -4,7 +4,8 @@
 //! them for a device or another process. So `syscalls`, `stdio`, `aio` and `mpi` copy a view's bytes
 //! through `staging` buffers of ordinary memory. `heap` sends large allocations to the node, and
 //! `waits`, `advice`, `paths` and `results` let those be used like any others. `signals` and `timers`
-//! serve the fallback on SIGSEGV. `file_log` tells a job's rank which files are used.
+//! serve the fallback on SIGSEGV. `file_log` tells a job's rank which files are used, and `undo`
+//! and `first_write` save what a restart needs to put them back.
 //!
 //! The library is in every process that a job starts, shells and compilers included. It does nothing
 //! until the client library, in the same process, tells it of `spans` or starts it spilling,
@@ -16,6 +17,7 @@ mod bounce;
 mod callers;
 mod client;
 mod file_log;
+mod first_write;
 mod fork;
 mod heap;
 mod layers;
@@ -40,7 +42,7 @@ mod writeback;
 use saltpan_proto::preload::{Client, Interface};
 
 /// What the client library looks up.
-#[unsafe(export_name = "saltpan_preload_9")]
+#[unsafe(export_name = "saltpan_preload_10")]
 pub static INTERFACE: Interface = Interface {
     connect,
     add_span,
@@ -52,6 +54,7 @@ pub static INTERFACE: Interface = Interface {
     add_fork_handlers: fork::add_handlers,
     wrap_advice: advice::wrap,
     start_file_log: file_log::start,
+    mute_looks: file_log::mute_looks,
 };
 
 extern "C" fn connect(client: Client) {

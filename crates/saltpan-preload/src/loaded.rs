@@ -346,16 +346,23 @@ pub fn overwrite(mut changes: impl Iterator<Item = (usize, Vec<u8>)>) -> bool {
 }
 
 /// Replaces the pointers that a library has to one of its own functions.
-pub fn replace_pointers(function: usize, replacement: usize) {
-    let Some(library) = objects().into_iter().find(|it| it.contains(function)) else { return };
+/// Returns whether it has replaced any.
+pub fn replace_pointers(function: usize, replacement: usize) -> bool {
+    let Some(library) = objects().into_iter().find(|it| it.contains(function)) else {
+        return false;
+    };
+    let mut is_replaced = false;
     for data in library.data() {
         for slot in (data.start.next_multiple_of(8)..data.end - 7).step_by(8) {
             // SAFETY: it is an aligned word of the library's data.
             if unsafe { (slot as *const usize).read_volatile() } == function {
                 library.patch(slot, replacement);
+                // SAFETY: as above.
+                is_replaced |= unsafe { (slot as *const usize).read_volatile() } == replacement;
             }
         }
     }
+    is_replaced
 }
 
 /// The definition that the program itself would find.

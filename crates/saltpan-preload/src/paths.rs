@@ -8,7 +8,7 @@ use std::ffi::c_void;
 
 use saltpan_proto::preload::FileUse;
 
-use crate::file_log::{logged, logged_stream, of_flags, of_mode, undoable};
+use crate::file_log::{logged, logged_stream, looking, of_flags, of_mode, undoable};
 use crate::next::interpose;
 use crate::spans;
 use crate::undo::Change;
@@ -16,7 +16,7 @@ use crate::undo::Change;
 /// The kernel refuses a path that has this many bytes before its zero.
 const MAX_PATH_BYTES: usize = libc::PATH_MAX as usize;
 /// Stands for the working folder.
-const HERE: usize = libc::AT_FDCWD as usize;
+pub const HERE: usize = libc::AT_FDCWD as usize;
 
 /// Makes a call with a path that the kernel can reach.
 ///
@@ -98,11 +98,16 @@ unsafe fn hard_linking(
 
 interpose! {
     [
-        "opendir", "access", "eaccess", "euidaccess", "chdir", "chmod", "chown",
-        "lchown", "mkfifo", "statvfs", "statvfs64"
+        "opendir", "chdir", "chmod", "chown", "lchown", "mkfifo", "statvfs", "statvfs64"
     ]
     next(path: usize, b: usize, c: usize) -> usize {
         reachable(path, |path| next(path, b, c))
+    }
+    ["access", "eaccess", "euidaccess"] next(path: usize, mode: usize) -> usize {
+        reachable(path, |path| looking(HERE, path, next(path, mode)))
+    }
+    ["faccessat"] next(dir: usize, path: usize, mode: usize, flags: usize) -> usize {
+        reachable(path, |path| looking(dir, path, next(dir, path, mode, flags)))
     }
     ["open", "open64", "__open_2", "__open64_2"] next(path: usize, flags: usize, c: usize) -> usize {
         using(of_flags(flags), HERE, path, |path| next(path, flags, c))
@@ -117,7 +122,8 @@ interpose! {
         reachable(path, |path| undoable(FileUse::Remove, HERE, path, || next(path)))
     }
     ["ftruncate", "ftruncate64"] next(file: usize, len: usize) -> usize {
-        undoable(FileUse::Write, file, c"".as_ptr().expose_provenance(), || next(file, len))
+        let truncate = || undoable(FileUse::Write, file, c"".as_ptr().expose_provenance(), || next(file, len));
+        if crate::first_write::may_write(file as _) { truncate() } else { usize::MAX }
     }
     ["creat", "creat64"] next(path: usize, mode: usize) -> usize {
         using(FileUse::Anew, HERE, path, |path| next(path, mode))
@@ -139,7 +145,7 @@ interpose! {
     ["unlinkat"] next(dir: usize, path: usize, flags: usize) -> usize {
         using(FileUse::Remove, dir, path, |path| next(dir, path, flags))
     }
-    ["faccessat", "fchmodat", "fchownat", "mkfifoat"]
+    ["fchmodat", "fchownat", "mkfifoat"]
     next(dir: usize, path: usize, c: usize, d: usize, e: usize) -> usize {
         reachable(path, |path| next(dir, path, c, d, e))
     }

@@ -8,8 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use libc::{AT_FDCWD, AT_SYMLINK_NOFOLLOW, SYS_fstat, SYS_mknodat, SYS_newfstatat};
 
+use crate::file_log::looking;
 use crate::next::{Next, interpose};
-use crate::paths::{moving, reachable};
+use crate::paths::{HERE, moving, reachable};
 use crate::spans;
 
 /// No link's target is longer.
@@ -66,6 +67,17 @@ unsafe fn fill_one<T>(to: usize, call: impl FnOnce(usize) -> usize) -> usize {
 unsafe fn describe<T>(path: usize, to: usize, call: impl FnOnce(usize, usize) -> usize) -> usize {
     // SAFETY: the caller's promise.
     unsafe { reachable(path, |path| fill_one::<T>(to, |to| call(path, to))) }
+}
+
+/// Likewise for one that shows whether a file exists, which a job's rank must hear of.
+unsafe fn look<T>(
+    dir: usize,
+    path: usize,
+    to: usize,
+    call: impl FnOnce(usize, usize) -> usize,
+) -> usize {
+    // SAFETY: the caller's promise.
+    unsafe { describe::<T>(path, to, |path, to| looking(dir, path, call(path, to))) }
 }
 
 /// For a call that returns its length, or -1.
@@ -145,33 +157,33 @@ macro_rules! interpose_or_call {
 // On x86-64 and AArch64, every version of `struct stat` is the kernel's.
 interpose_or_call! {
     ["stat", "stat64"] next(path, to) or (SYS_newfstatat, AT_FDCWD, path, to, 0) {
-        describe::<libc::stat>(path, to, next)
+        look::<libc::stat>(HERE, path, to, next)
     }
     ["lstat", "lstat64"] next(path, to) or (SYS_newfstatat, AT_FDCWD, path, to, AT_SYMLINK_NOFOLLOW) {
-        describe::<libc::stat>(path, to, next)
+        look::<libc::stat>(HERE, path, to, next)
     }
     ["fstat", "fstat64"] next(file, to) or (SYS_fstat, file, to) {
         fill_one::<libc::stat>(to, |to| next(file, to))
     }
     ["fstatat", "fstatat64"] next(dir, path, to, flags) or (SYS_newfstatat, dir, path, to, flags) {
-        describe::<libc::stat>(path, to, |path, to| next(dir, path, to, flags))
+        look::<libc::stat>(dir, path, to, |path, to| next(dir, path, to, flags))
     }
     ["__xstat", "__xstat64"] next(version, path, to) or (SYS_newfstatat, AT_FDCWD, path, to, 0) {
-        describe::<libc::stat>(path, to, |path, to| next(version, path, to))
+        look::<libc::stat>(HERE, path, to, |path, to| next(version, path, to))
     }
     ["__lxstat", "__lxstat64"]
     next(version, path, to) or (SYS_newfstatat, AT_FDCWD, path, to, AT_SYMLINK_NOFOLLOW) {
-        describe::<libc::stat>(path, to, |path, to| next(version, path, to))
+        look::<libc::stat>(HERE, path, to, |path, to| next(version, path, to))
     }
     ["__fxstat", "__fxstat64"] next(version, file, to) or (SYS_fstat, file, to) {
         fill_one::<libc::stat>(to, |to| next(version, file, to))
     }
     ["__fxstatat", "__fxstatat64"]
     next(version, dir, path, to, flags) or (SYS_newfstatat, dir, path, to, flags) {
-        describe::<libc::stat>(path, to, |path, to| next(version, dir, path, to, flags))
+        look::<libc::stat>(dir, path, to, |path, to| next(version, dir, path, to, flags))
     }
     ["statx"] next(dir, path, flags, mask, to) or (libc::SYS_statx, dir, path, flags, mask, to) {
-        describe::<[u8; STATX_BYTES]>(path, to, |path, to| next(dir, path, flags, mask, to))
+        look::<[u8; STATX_BYTES]>(dir, path, to, |path, to| next(dir, path, flags, mask, to))
     }
     ["mknod"] next(path, mode, device) or (SYS_mknodat, AT_FDCWD, path, mode, device) {
         reachable(path, |path| next(path, mode, device))

@@ -4,28 +4,41 @@
 //! may hand it the buffer of `setvbuf`. All do so through two functions that glibc finds in tables,
 //! so those entries are replaced.
 
-use std::ffi::c_void;
+use std::ffi::{CStr, c_int, c_void};
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::FILE;
 
+use crate::first_write::may_write;
+use crate::support::keeping_errno;
 use crate::syscalls::{appends, write_whole_if};
 use crate::transfer::{in_view, is_seekable};
 use crate::{bounce, loaded};
 
 type Transfer = unsafe extern "C-unwind" fn(*mut FILE, *mut c_void, isize) -> isize;
 
+// From bits/types/struct_FILE.h.
+const ERROR_SEEN: c_int = 0x20;
+
 static READ: AtomicUsize = AtomicUsize::new(0);
 static WRITE: AtomicUsize = AtomicUsize::new(0);
 
 pub fn install() {
-    let hooks = [(c"_IO_file_read", &READ, read as Transfer), (c"_IO_file_write", &WRITE, write)];
-    for (name, original, hook) in hooks {
-        if let Some(address) = crate::loaded::global(name) {
+    replace(c"_IO_file_read", &READ, read);
+    wrap_writes();
+}
+
+/// Whether streams' writes pass here from now on.
+pub fn wrap_writes() -> bool {
+    replace(c"_IO_file_write", &WRITE, write)
+}
+
+fn replace(name: &CStr, original: &AtomicUsize, hook: Transfer) -> bool {
+    original.load(SeqCst) != 0
+        || loaded::global(name).is_some_and(|address| {
             original.store(address, SeqCst);
-            loaded::replace_pointers(address, hook as usize);
-        }
-    }
+            loaded::replace_pointers(address, hook as usize)
+        })
 }
 
 unsafe extern "C-unwind" fn read(file: *mut FILE, to: *mut c_void, len: isize) -> isize {
@@ -42,6 +55,11 @@ unsafe extern "C-unwind" fn write(file: *mut FILE, from: *mut c_void, len: isize
     // SAFETY: as in `read`.
     unsafe {
         let next = std::mem::transmute::<usize, Transfer>(WRITE.load(SeqCst));
+        if crate::file_log::is_kept() && !may_write(keeping_errno(|| libc::fileno(file))) {
+            // The C library's own function fails likewise.
+            *file.cast::<c_int>() |= ERROR_SEEN;
+            return 0;
+        }
         let Some(parts) = in_view(from, len as usize) else { return next(file, from, len) };
         let descriptor = libc::fileno(file);
         let write = |from, len, _| next(file, from, len as isize);

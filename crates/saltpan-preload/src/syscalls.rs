@@ -4,6 +4,7 @@ use std::ffi::{CStr, c_int, c_uint, c_void};
 
 use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 
+use crate::first_write::may_write;
 use crate::next::interpose;
 use crate::staging::PIECE_BYTES;
 use crate::support::{pthread_testcancel, socket_option, uncancelled};
@@ -12,7 +13,7 @@ use crate::{bounce, client, layers, next, writeback};
 
 type Buffer = *mut c_void;
 
-const WRITES: [&CStr; 8] = [
+pub const WRITES: [&CStr; 8] = [
     c"write",
     c"pwrite",
     c"pwrite64",
@@ -164,6 +165,9 @@ interpose! {
         })
     }
     ["write"] next(file: c_int, from: Buffer, len: usize) -> isize {
+        if !may_write(file) {
+            return -1;
+        }
         let Some(parts) = in_view(from, len) else { return next(file, from, len) };
         write_at_once(file, &parts, |from, len, at| {
             if at < 0 { next(file, from, len) } else { libc::pwrite(file, from, len, at) }
@@ -174,6 +178,9 @@ interpose! {
         bounce::read(&parts, true, |to, len, done| next(file, to, len, after(at, done)))
     }
     ["pwrite", "pwrite64"] next(file: c_int, from: Buffer, len: usize, at: off_t) -> isize {
+        if !may_write(file) {
+            return -1;
+        }
         let Some(parts) = in_view(from, len) else { return next(file, from, len, at) };
         let write = |from, len, done| next(file, from, len, after(at, done));
         write_whole_if(file, || appends(file), &parts, write)
@@ -185,6 +192,9 @@ interpose! {
         })
     }
     ["writev"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
+        if !may_write(file) {
+            return -1;
+        }
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };
         write_at_once(file, parts, |from, len, at| {
             if at < 0 { next(file, &one(from, len), 1) } else { libc::pwrite(file, from, len, at) }
@@ -195,6 +205,9 @@ interpose! {
         bounce::read(parts, true, |to, len, done| next(file, &one(to, len), 1, after(at, done)))
     }
     ["pwritev", "pwritev64"] next(file: c_int, list: *const iovec, count: c_int, at: off_t) -> isize {
+        if !may_write(file) {
+            return -1;
+        }
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at) };
         let write = |from, len, done| next(file, &one(from, len), 1, after(at, done));
         write_whole_if(file, || appends(file), parts, write)
@@ -210,6 +223,9 @@ interpose! {
     }
     ["pwritev2", "pwritev64v2"]
     next(file: c_int, list: *const iovec, count: c_int, at: off_t, flags: c_int) -> isize {
+        if !may_write(file) {
+            return -1;
+        }
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count, at, flags) };
         let write = |from, len, at| next(file, &one(from, len), 1, at, flags);
         let is_append = flags & libc::RWF_APPEND != 0;

@@ -26,11 +26,13 @@ pub struct Change {
     pub makes: bool,
     /// Whether it only gives the file a second name.
     pub links: bool,
+    /// Whether it opens the file to read as well, so that the program may never write to it.
+    pub may_only_read: bool,
 }
 
 impl Change {
     pub fn new(kind: FileUse, makes: bool) -> Self {
-        Self { kind, makes, links: false }
+        Self { kind, makes, links: false, may_only_read: false }
     }
 
     /// That of the old name of a hard link.
@@ -171,8 +173,39 @@ fn resolve(
     [b"/", name, b"\0"].iter().try_for_each(|part| rest.write_all(part)).ok().map(|()| None)
 }
 
+/// A thread's word that it may have changed a name. A note counts while any thread's stands, so one can
+/// be withdrawn with no regard to the other ranks.
+pub struct Claim {
+    log: Name,
+    name: Name,
+}
+
+impl Claim {
+    fn name(path: &CStr) -> Name {
+        // SAFETY: the kernel gives each program 16 random bytes, and the call takes nothing.
+        let (program, thread) = unsafe {
+            let random = libc::getauxval(libc::AT_RANDOM) as *const [u8; 16];
+            (random.as_ref(), syscall(libc::SYS_gettid))
+        };
+        // Those bytes also guard the stack, so only their hash is shown.
+        let mut hasher = DefaultHasher::new();
+        hasher.write(program.map_or(&[], |it| it));
+        let ending = Name::of(format_args!("{:x}-{thread}.by", hasher.finish() as u32));
+        Name::of_path(path.to_bytes(), ending.text().to_str().unwrap_or_default())
+    }
+
+    #[cold]
+    #[inline(never)]
+    pub fn withdraw(&self, read_base: impl FnOnce(&mut [u8])) {
+        if let Ok(log) = Log::open(self.log.text(), read_base) {
+            // SAFETY: the name is a C string.
+            unsafe { syscall(libc::SYS_unlinkat, log.folder.0, self.name.text().as_ptr(), 0) };
+        }
+    }
+}
+
 /// Saves what a call is about to change, in the log that has these numbers. If it
-/// fails, it has said why, and the call must not be made.
+/// fails, it has said why, and the call must not be made. Gives the claim, unless the thread had one.
 #[cold]
 #[inline(never)]
 pub fn save(
@@ -180,31 +213,47 @@ pub fn save(
     place: (c_int, &CStr),
     [pool, record, step]: [u64; 3],
     read_base: impl FnOnce(&mut [u8]),
-) -> Result<()> {
+) -> Result<Option<Claim>> {
     let mut real = [0; PATH_BYTES];
-    let Some(found) = resolve(change, place, &mut real) else { return Ok(()) };
+    let Some(found) = resolve(change, place, &mut real) else { return Ok(None) };
     let (kind, real) = (change.kind, until_zero(&real));
     let takes_name = matches!(kind, FileUse::Remove | FileUse::Move | FileUse::Replace);
     let was = match (found.map(|it| it.st_mode & S_IFMT), kind) {
-        _ if is_of_the_system(real.to_bytes()) => return Ok(()),
+        _ if is_of_the_system(real.to_bytes()) => return Ok(None),
         (Some(_), FileUse::Create | FileUse::MakeFolder) => {
-            return Ok(());
+            return Ok(None);
         }
         (None, FileUse::MakeFolder) => Was::NoFolder,
         (None, _) => Was::Nothing,
         (Some(S_IFREG | S_IFLNK), _) => Was::File,
         (Some(S_IFDIR), _) if takes_name => Was::Folder,
-        _ => return Ok(()),
+        _ => return Ok(None),
     };
     let folder = Name::of(format_args!("{UNDO_PREFIX}{pool:x}-{record:x}-{step}"));
-    let saved = Log::open(folder.text(), read_base).and_then(|log| match found {
-        Some(file) if change.links => log.put(&Name::of_file(&file, "from"), real).map(drop),
-        Some(file) if change.writes() && file.st_nlink > 1 => {
-            log.save_older_name(kind, &file)?;
-            log.save(kind, real, was, found)
+    // SAFETY: the call takes no memory.
+    let reads = |file: c_int| unsafe { syscall(libc::SYS_fcntl, file, libc::F_GETFL) } as c_int
+        & (libc::O_ACCMODE | libc::O_DIRECT | O_PATH) == libc::O_RDWR;
+    let source = place.1.is_empty().then_some(place.0).filter(|&it| reads(it));
+    let saved = Log::open(folder.text(), read_base).and_then(|log| {
+        let log = Log { source, ..log };
+        let is_named = |file: &libc::stat| {
+            describe(AT_FDCWD, real.as_ptr()).is_some_and(|it| it.st_ino == file.st_ino)
+        };
+        match found {
+            Some(file) if change.links => {
+                log.put(&Name::of_file(&file, "from"), real).map(|_| false)
+            }
+            Some(file) if place.1.is_empty() && !is_named(&file) => {
+                log.save_removed(&file).map(|()| false)
+            }
+            Some(file) if change.writes() && file.st_nlink > 1 => {
+                log.save_older_name(kind, &file)?;
+                log.save(kind, real, was, found)
+            }
+            _ => log.save(kind, real, was, found),
         }
-        _ => log.save(kind, real, was, found),
     });
+    let saved = saved.map(|is_new| is_new.then(|| Claim { log: folder, name: Claim::name(real) }));
     saved.inspect_err(|error| {
         let why: &[u8] = match error.raw_os_error() {
             None => b" is a folder that this step has not made, and a restart could not undo its move; \
@@ -217,7 +266,11 @@ pub fn save(
     })
 }
 
-struct Log(Descriptor);
+struct Log {
+    folder: Descriptor,
+    /// The program's own descriptor of the file. Closing another would end the program's locks on it.
+    source: Option<c_int>,
+}
 
 impl Log {
     #[inline(never)]
@@ -233,18 +286,20 @@ impl Log {
         // SAFETY: the call takes nothing.
         let is_own =
             describe(log.0, c"".as_ptr()).is_some_and(|it| it.st_uid == unsafe { libc::geteuid() });
-        is_own.then_some(Self(log)).ok_or_else(|| Error::from_raw_os_error(libc::EACCES))
+        is_own
+            .then_some(Self { folder: log, source: None })
+            .ok_or_else(|| Error::from_raw_os_error(libc::EACCES))
     }
 
     fn has(&self, name: &Name) -> bool {
-        open(self.0.0, name.text(), O_PATH | O_NOFOLLOW).is_ok()
+        open(self.folder.0, name.text(), O_PATH | O_NOFOLLOW).is_ok()
     }
 
     /// Makes an entry with this text, unless it is there. Gives whether it was not.
     fn put(&self, name: &Name, text: &CStr) -> Result<bool> {
         // SAFETY: both are C strings.
         is_first(unsafe {
-            syscall(libc::SYS_symlinkat, text.as_ptr(), self.0.0, name.text().as_ptr())
+            syscall(libc::SYS_symlinkat, text.as_ptr(), self.folder.0, name.text().as_ptr())
         })
     }
 
@@ -254,10 +309,21 @@ impl Log {
         let is_same = |path: &CStr| {
             describe(AT_FDCWD, path.as_ptr()).is_some_and(|it| it.st_ino == file.st_ino)
         };
-        match read_link(self.0.0, Name::of_file(file, "from").text(), &mut [0; PATH_BYTES]) {
-            Ok(older) if is_same(older) => self.save(kind, older, Was::File, Some(*file)),
+        match read_link(self.folder.0, Name::of_file(file, "from").text(), &mut [0; PATH_BYTES]) {
+            Ok(older) if is_same(older) => self.save(kind, older, Was::File, Some(*file)).map(drop),
             _ => Ok(()),
         }
+    }
+
+    /// A write to a file that the step has removed changes what the log has linked.
+    #[inline(never)]
+    fn save_removed(&self, file: &libc::stat) -> Result<()> {
+        let [link, copy] = ["link", "copy"].map(|it| Name::of_file(file, it));
+        if self.has(&link) && !self.has(&copy) {
+            self.copy((self.folder.0, link.text()), &copy)?;
+            sync(&self.folder)?;
+        }
+        Ok(())
     }
 
     /// Whether the step has brought this name along, by moving a folder of its own.
@@ -274,7 +340,14 @@ impl Log {
         })
     }
 
-    fn save(&self, kind: FileUse, path: &CStr, was: Was, found: Option<libc::stat>) -> Result<()> {
+    /// Gives whether the thread's claim is new.
+    fn save(
+        &self,
+        kind: FileUse,
+        path: &CStr,
+        was: Was,
+        found: Option<libc::stat>,
+    ) -> Result<bool> {
         let is_brought = found.is_some() && self.is_in_moved_folder(path.to_bytes());
         let (mut is_new, [first, first_device, first_inode]) =
             self.note(path, if is_brought { Was::Nothing } else { was }, found)?;
@@ -303,7 +376,7 @@ impl Log {
                         libc::SYS_linkat,
                         AT_FDCWD,
                         path.as_ptr(),
-                        self.0.0,
+                        self.folder.0,
                         link.text().as_ptr(),
                         0,
                     )
@@ -315,11 +388,15 @@ impl Log {
                     _ if file.st_mode & S_IFMT == S_IFLNK => {
                         is_new |= self.copy_link(path, &copy)?
                     }
-                    _ => is_new |= self.copy(path, &copy).map(|()| true)?,
+                    _ => is_new |= self.copy((AT_FDCWD, path), &copy).map(|()| true)?,
                 }
             }
         }
-        if is_new { sync(&self.0) } else { Ok(()) }
+        let is_claimed = self.put(&Claim::name(path), c".")?;
+        if is_new || is_claimed {
+            sync(&self.folder)?;
+        }
+        Ok(is_claimed)
     }
 
     /// Notes what a name has, unless that is noted. Gives whether it was not, and the first three numbers
@@ -334,7 +411,7 @@ impl Log {
         let mut text = Cursor::new(&mut room[..]);
         write!(text, "{} {device} {inode} {bytes} {mode} {group} ", was as u8)?;
         text.write_all(path.to_bytes_with_nul())?;
-        let (log, name) = (self.0.0, name.text().as_ptr());
+        let (log, name) = (self.folder.0, name.text().as_ptr());
         // SAFETY: the names are C strings, and there is room for that much.
         let is_new = unsafe {
             let is_new = is_first(syscall(libc::SYS_symlinkat, room.as_ptr(), log, name))?;
@@ -353,7 +430,7 @@ impl Log {
         }
         let (name, mut room) = (Name::of_file(file, "len"), [0; 24]);
         self.put(&name, Name::of(format_args!("{}", file.st_size)).text())?;
-        let text = read_link(self.0.0, name.text(), &mut room)?.to_str().unwrap_or_default();
+        let text = read_link(self.folder.0, name.text(), &mut room)?.to_str().unwrap_or_default();
         Ok(text.parse().unwrap_or(file.st_size))
     }
 
@@ -362,20 +439,29 @@ impl Log {
         self.put(copy, read_link(AT_FDCWD, path, &mut [0; PATH_BYTES])?)
     }
 
-    fn copy(&self, path: &CStr, copy: &Name) -> Result<()> {
-        let (log, from) = (self.0.0, open(AT_FDCWD, path, libc::O_RDONLY)?);
+    fn copy(&self, (dir, path): (c_int, &CStr), copy: &Name) -> Result<()> {
+        let opened = self.source.is_none().then(|| open(dir, path, libc::O_RDONLY)).transpose()?;
+        let (log, from) =
+            (self.folder.0, opened.as_ref().map(|it| it.0).or(self.source).unwrap_or(-1));
         // SAFETY: the names are C strings, and the kernel fills only the number.
         unsafe {
             let mut random = 0u64;
             checked(syscall(libc::SYS_getrandom, &raw mut random, size_of::<u64>(), 0))?;
             let part = Name::of(format_args!("{random:x}.part"));
             let to = open(log, part.text(), libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL)?;
-            let (part, none) = (part.text().as_ptr(), std::ptr::null::<i64>());
-            let fill = || {
+            let (part, mut offset) = (part.text().as_ptr(), 0i64);
+            let mut fill = || {
                 // Some file systems can share the blocks. Another rank may finish its copy first.
-                if syscall(libc::SYS_ioctl, to.0, libc::FICLONE, from.0) != 0 {
-                    let send =
-                        || checked(syscall(libc::SYS_sendfile, to.0, from.0, none, PIECE_BYTES));
+                if syscall(libc::SYS_ioctl, to.0, libc::FICLONE, from) != 0 {
+                    let mut send = || {
+                        checked(syscall(
+                            libc::SYS_sendfile,
+                            to.0,
+                            from,
+                            &raw mut offset,
+                            PIECE_BYTES,
+                        ))
+                    };
                     while !self.has(copy) && send()? > 0 {}
                 }
                 sync(&to)?;

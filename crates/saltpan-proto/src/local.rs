@@ -318,6 +318,8 @@ pub enum Call {
     /// Answers `InService`, or `Unavailable` if the node has no lease, does not reach the directory, or
     /// turns this program's writes away for a drain.
     CheckService,
+    /// See [`Query::Givers`](crate::directory::Query::Givers), for the caller. Answers `Givers`.
+    Givers,
 }
 
 /// A range that a program had before its node restarted.
@@ -444,4 +446,5 @@ pub enum Reply {
     },
     /// The id of the array that a change has made.
     Created(ArrayId),
+    Givers(Vec<(u32, Version)>),
 }

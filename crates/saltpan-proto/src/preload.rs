@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
-pub const SYMBOL: &CStr = c"saltpan_preload_9";
+pub const SYMBOL: &CStr = c"saltpan_preload_10";
 
 /// Smaller allocations never spill, and are not counted one by one. A map of one degree is larger.
 pub const LARGE_BYTES: usize = 128 << 10;
@@ -72,6 +72,8 @@ pub struct Interface {
     /// Logs this process's [`FileUse`]s from now on, to the log that [`FILE_LOG_VARIABLE`] names.
     /// The library `is_late` if the process did not start with it.
     pub start_file_log: extern "C" fn(is_late: bool),
+    /// Sets whether this thread's [`FileUse::Look`]s go unlogged, and returns what that was.
+    pub mute_looks: extern "C" fn(is_muted: bool) -> bool,
 }
 
 /// Tells a rank's processes where its log is: `PID:DESCRIPTOR:INODE:ALLOCATION`.
@@ -122,6 +124,7 @@ pub const UNDO_BASE_OFFSET: usize = 256;
 ///
 /// For each name that has been changed since so many steps committed, it has a symbolic link `*.was`.
 /// Its text is the number of a [`Was`], the device, inode, size, mode and group, and the path, parted by spaces.
+/// It counts only while there is a `*.THREAD.by` of the same stem: a call that fails takes its own away.
 /// `DEVICE-INODE.link` is a hard link to a file that has lost its name, and `DEVICE-INODE.copy` a copy of
 /// one that may have been overwritten, or could not be linked. `INODE.own` marks a folder that the step has
 /// made and moved. Only the preloaded library reads the rest: `*.from` has the name that a hard link was
@@ -174,17 +177,19 @@ pub enum FileUse {
     Replace,
     /// Made a folder. Only the undo log hears of that.
     MakeFolder,
+    /// Asked whether it exists, or what it is like, outside the steps.
+    Look,
 }
 
 impl FileUse {
     /// In the order of their numbers.
     #[rustfmt::skip]
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Read, Self::Write, Self::Anew, Self::Remove, Self::Move, Self::Append, Self::Create,
-        Self::Replace, Self::MakeFolder,
+        Self::Replace, Self::MakeFolder, Self::Look,
     ];
 
-    /// The one of the first five that it is a case of.
+    /// The one of the first five that it is a case of, if any.
     pub fn general(self) -> Self {
         match self {
             Self::Append => Self::Write,

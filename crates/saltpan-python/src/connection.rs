@@ -169,6 +169,10 @@ impl Connection {
         Ok(serde_json::Value::from_iter(doubts).to_string())
     }
 
+    fn givers(&self, py: Python<'_>) -> PyResult<Vec<(u32, u64)>> {
+        Ok(waiting(py, || self.pool.givers())?.into_iter().map(|(uid, at)| (uid, at.0)).collect())
+    }
+
     fn purged_from(&self, py: Python<'_>, snapshot: &str) -> PyResult<Vec<String>> {
         waiting(py, || self.pool.purged_from(snapshot))
     }

@@ -85,6 +85,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(team::note_pin, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_input, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_own_input, module)?)?;
+    module.add_function(wrap_pyfunction!(team::mute_looks, module)?)?;
     module.add_function(wrap_pyfunction!(team::watches_inputs, module)?)?;
     module.add_function(wrap_pyfunction!(team::may_restart, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_attribute_read, module)?)?;

@@ -190,6 +190,12 @@ pub fn note_pin(version: u64) -> Option<u64> {
     team::note_pin(Version(version))
 }
 
+/// Sets whether this thread's looks for files go unlogged, and gives what that was.
+#[pyfunction]
+pub fn mute_looks(is_muted: bool) -> bool {
+    saltpan_client::process::mute_looks(is_muted)
+}
+
 /// Whether a restart must give the same answer to a read that is made now.
 #[pyfunction]
 pub fn watches_inputs() -> bool {

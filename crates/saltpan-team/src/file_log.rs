@@ -29,7 +29,7 @@ use crate::environment;
 use crate::open_files::{Descriptor, inherited};
 use crate::undo::{self, UndoLogs};
 use saltpan_client::process::PerProcess;
-use saltpan_client::process::start_file_log;
+use saltpan_client::process::{mute_looks, start_file_log};
 use saltpan_client::{ArrayId, PoolId, lock};
 
 /// With a process's id after them, the records that mark its repeatable blocks.
@@ -49,8 +49,16 @@ pub const NEEDS_PRELOAD: &str = "a restartable job needs the preloaded library, 
 pub type Signature = (u64, i64);
 pub(crate) const MISSING: Signature = (0, 0);
 
+/// Does some work whose looks for files are not the program's.
+pub(crate) fn unlogged<T>(work: impl FnOnce() -> T) -> T {
+    let was_muted = mute_looks(true);
+    let result = work();
+    mute_looks(was_muted);
+    result
+}
+
 pub(crate) fn signature(path: &Path) -> Signature {
-    let found = std::fs::metadata(path).ok().filter(std::fs::Metadata::is_file);
+    let found = unlogged(|| std::fs::metadata(path)).ok().filter(std::fs::Metadata::is_file);
     let time_ns = |it: &std::fs::Metadata| it.mtime().saturating_mul(1_000_000_000);
     found.map_or(MISSING, |it| (it.len(), time_ns(&it).saturating_add(it.mtime_nsec())))
 }
@@ -215,9 +223,14 @@ pub(crate) fn take_inherited() -> Vec<Descriptor> {
     std::mem::take(&mut local().inherited)
 }
 
-/// The events that [`catch_up`] has read since the last call. None are kept before the first.
-pub(crate) fn take_events(catch_up: impl FnOnce()) -> Vec<FileEvent> {
+/// Keeps the events that [`catch_up`] reads from now on, for [`take_events`].
+pub(crate) fn keep_events() {
     local().untaken.get_or_insert_default();
+}
+
+/// The events that [`catch_up`] has read since the last call.
+pub(crate) fn take_events(catch_up: impl FnOnce()) -> Vec<FileEvent> {
+    keep_events();
     catch_up();
     local().untaken.replace(Vec::new()).unwrap_or_default()
 }
@@ -253,7 +266,8 @@ pub(crate) fn catch_up(mut note: impl FnMut(&FileEvent)) {
             local.has_read_join = true;
         } else if let Some(event) = parse(record, &local.depths, local.has_read_join) {
             note(&event);
-            if let Some(untaken) = local.untaken.as_mut().filter(|it| it.len() < MAX_UNTAKEN) {
+            let has_room = |it: &&mut Vec<_>| it.len() < MAX_UNTAKEN && event.kind != FileUse::Look;
+            if let Some(untaken) = local.untaken.as_mut().filter(has_room) {
                 untaken.push(event);
             }
         }

@@ -6,7 +6,7 @@
 //!
 //! Only a job that the user has called restartable is started again (`environment`). In all its
 //! processes, the `guard` refuses changes to the pool that a restart would make twice, and `outputs` does
-//! so for files. A restart must also read the same (`overtaking`, `pins`, `inputs`, `lookups`, `input_files`), enter the same loops
+//! so for files. A restart must also read the same (`overtaking`, `pins`, `inputs`, `lookups`, `input_files`, `looks`), enter the same loops
 //! (`trail`), find the same arrays (`targets`), and have the same [`Variables`].
 
 mod channel;
@@ -18,6 +18,7 @@ mod file_log;
 mod guard;
 mod input_files;
 mod inputs;
+mod looks;
 mod lookups;
 mod open_files;
 mod outputs;

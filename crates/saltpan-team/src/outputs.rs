@@ -18,6 +18,7 @@ use saltpan_proto::preload::{FileUse, is_in_hidden_folder, is_of_the_system};
 use serde::{Deserialize, Serialize};
 
 use crate::file_log::{self, FileEvent, MISSING, Signature, signature};
+use crate::looks::{Looks, MAX_LOOKS};
 use crate::open_files::{descriptors, family, mappings};
 use saltpan_client::lock;
 use saltpan_client::process::PerProcess;
@@ -55,6 +56,8 @@ struct Local {
     inherited: BTreeMap<PathBuf, bool>,
     /// The file to which the rank's script has led the standard output.
     printed: Option<PathBuf>,
+    /// The names that were looked for outside the steps, as they were given, until rank 0 is told.
+    looked: BTreeSet<PathBuf>,
 }
 
 fn local() -> MutexGuard<'static, Local> {
@@ -100,7 +103,7 @@ fn lost(path: &Path) -> String {
 }
 
 /// The file may be gone, and so may the folders above it.
-fn real(path: &Path) -> PathBuf {
+pub(crate) fn real(path: &Path) -> PathBuf {
     let within = || Some(real(path.parent()?).join(path.file_name()?));
     path.canonicalize().ok().or_else(within).unwrap_or_else(|| path.into())
 }
@@ -125,8 +128,22 @@ pub(crate) fn recorded() -> Outputs {
     local().outputs.clone()
 }
 
+/// The looks since the last [`take_looks`].
+pub(crate) fn looks() -> Looks {
+    file_log::keep_events();
+    Looks::of(&caught_up().looked)
+}
+
+/// Those that have been read from the log.
+pub(crate) fn take_looks() -> Looks {
+    Looks::of(&std::mem::take(&mut local().looked))
+}
+
 fn note(event: &FileEvent) {
-    if event.kind == FileUse::Read {
+    if event.kind == FileUse::Look && local().looked.len() < MAX_LOOKS {
+        local().looked.insert(event.path.clone());
+    }
+    if matches!(event.kind, FileUse::Read | FileUse::Look) {
         return;
     }
     let (path, clears) = (real(&event.path), event.kind != FileUse::Write);

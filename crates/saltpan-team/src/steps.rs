@@ -2,7 +2,9 @@
 //! opens the next, and announces that.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::io::Write;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use saltpan_proto::codec;
@@ -13,6 +15,7 @@ use crate::channel::Channel;
 use crate::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
 use crate::environment::{self, Keeping};
 use crate::inputs::{self, Inputs, Opening};
+use crate::looks::{self, Looks};
 use crate::overtaking::{self, Report, Watch};
 use crate::record::{Fence, Phase, Record};
 use crate::requeue::Run;
@@ -81,6 +84,7 @@ struct Vote {
     state: Vec<u8>,
     report: Report,
     opening: Opening,
+    looks: Looks,
 }
 
 pub(crate) struct Steps {
@@ -118,6 +122,8 @@ pub(crate) struct Steps {
     watch: Watch,
     opening: Opening,
     undo: Option<UndoLogs>,
+    /// Rank 0 has all ranks'.
+    looks: Looks,
 }
 
 impl Steps {
@@ -147,6 +153,7 @@ impl Steps {
             watch: Watch::default(),
             opening: Opening::default(),
             undo: None,
+            looks: Looks::default(),
         };
         if steps.is_restartable {
             // If the team is broken, the next round says so.
@@ -209,16 +216,24 @@ impl Steps {
         self.undo = file_log::undo_logs(fence.pool, fence.record);
         if self.is_restartable && fence.is_restart {
             let roll_back = || saltpan_client::guard::exempt(|| self.roll_back(&pool));
-            from_rank_0(channel, Op::Broadcast { root: 0 }, roll_back)?;
+            let undone =
+                from_rank_0(channel, Op::Broadcast { root: 0 }, || file_log::unlogged(roll_back))?;
+            let undone = Vec::from_iter(undone.into_iter().map(PathBuf::from));
+            if !undone.is_empty()
+                && let Some(path) = outputs::looks().find(&undone)
+            {
+                return Err(self.refuse(&looks::changed_by_rollback(path)));
+            }
         }
         Ok(())
     }
 
-    /// Rank 0 undoes what the last attempt did to files after its last commit.
-    fn roll_back(&mut self, pool: &Pool) -> Result<()> {
+    /// Rank 0 undoes what the last attempt did to files after its last commit. Gives the names that come or go.
+    fn roll_back(&mut self, pool: &Pool) -> Result<Vec<OsString>> {
         let (Some(undo), steps) = (self.undo.clone(), self.progress.total_steps) else {
-            return Ok(());
+            return Ok(Vec::new());
         };
+        let undone = undo.come_or_gone(steps).into_iter().map(OsString::from).collect();
         if undo.has(steps) {
             // This fails if that step has committed after all, or a later attempt has begun.
             self.commit(pool, &pool.batch()?.into())?;
@@ -230,7 +245,7 @@ impl Steps {
             self.warn(0, &said);
         }
         steps.checked_sub(1).inspect(|&committed| undo.discard(committed));
-        Ok(())
+        Ok(undone)
     }
 
     /// From now on, what is done to files is undone unless another step commits.
@@ -500,6 +515,7 @@ impl Steps {
                     state,
                     report,
                     opening,
+                    looks: outputs::take_looks(),
                 });
             }
         };
@@ -521,6 +537,7 @@ impl Steps {
         votes.iter().flat_map(|vote| &vote.warning).for_each(|problem| self.warn(0, problem));
         let reports = Vec::from_iter(votes.iter().map(|vote| &vote.report));
         self.watch.hear(self.loops - 1, &reports)?;
+        self.check_looks(votes)?;
         let (mut progress, mut is_over) = (self.progress, false);
         if let Some(batch) = self.batch.take() {
             (progress.steps, progress.total_steps) = (progress.steps + 1, progress.total_steps + 1);
@@ -568,6 +585,15 @@ impl Steps {
         let is_leaving = !is_over && must_leave;
         self.verdict = Verdict { progress, count: self.count, batch, is_leaving, forbids_restart };
         Ok(self.verdict)
+    }
+
+    /// Fails if the open step has made or removed a file that a rank has looked for outside the steps.
+    fn check_looks(&mut self, votes: &[Vote]) -> Result<()> {
+        votes.iter().for_each(|vote| self.looks.extend(&vote.looks));
+        let undo = self.undo.as_ref().filter(|_| self.batch.is_some() && !self.looks.is_empty());
+        let names = undo.map(|it| it.come_or_gone(self.progress.total_steps)).unwrap_or_default();
+        let refusal = |path: &PathBuf| Reason::NotRepeatable.error(looks::changed_by_step(path));
+        self.looks.find(&names).map(refusal).map_or(Ok(()), Err)
     }
 
     fn commit(&mut self, pool: &Pool, batch: &Transaction) -> Result<()> {

@@ -5,6 +5,7 @@
 //! file is set aside, and never deleted. A rollback that is cut short can be made again. Files are
 //! changed by bare system calls, which the preloaded library does not take for the program's.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io::{BufRead, BufReader, Result, Seek, SeekFrom};
@@ -16,6 +17,8 @@ use std::time::SystemTime;
 use rustix::fs::{self, Access, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps};
 use saltpan_client::{ArrayId, PoolId};
 use saltpan_proto::preload::{UNDO_PREFIX, Was};
+
+use crate::file_log::unlogged;
 
 /// Where a job that starts here keeps its undo logs: the working folder, or home if that is read-only.
 pub(crate) fn base() -> PathBuf {
@@ -38,12 +41,20 @@ impl UndoLogs {
     /// That of what was done after so many steps had committed, if a file was changed then.
     fn folder(&self, steps: u64) -> Option<PathBuf> {
         let folder = self.base.join(format!("{UNDO_PREFIX}{}-{steps}", self.job));
-        let found = folder.symlink_metadata().ok()?;
+        let found = unlogged(|| folder.symlink_metadata()).ok()?;
         (found.is_dir() && found.uid() == rustix::process::geteuid().as_raw()).then_some(folder)
     }
 
     pub fn has(&self, steps: u64) -> bool {
         self.folder(steps).is_some()
+    }
+
+    /// The names that have come or gone by those changes.
+    pub fn come_or_gone(&self, steps: u64) -> Vec<PathBuf> {
+        let notes = self.folder(steps).and_then(|it| read_notes(&it).ok()).unwrap_or_default();
+        let has_changed =
+            |it: &Note| it.existed() != unlogged(|| it.path.symlink_metadata()).is_ok();
+        notes.into_iter().filter(has_changed).map(|it| it.path).collect()
     }
 
     /// Those changes will stand.
@@ -69,8 +80,7 @@ impl UndoLogs {
         let then = log.metadata().map_err(|error| failed(&log, error))?;
         // What is new goes first, each folder after its files. Then a folder comes back before its files.
         notes.sort_by(|a, b| b.path.cmp(&a.path));
-        let (old, new): (Vec<_>, Vec<_>) =
-            notes.iter().partition(|it| matches!(it.was, Was::File | Was::Folder));
+        let (old, new): (Vec<_>, Vec<_>) = notes.iter().partition(|it| it.existed());
         for (number, note) in new.iter().chain(old.iter().rev()).enumerate() {
             let aside = Aside { folder: &aside, number, path: &note.path };
             note.undo(&log, &aside).map_err(|error| failed(&note.path, error))?;
@@ -92,9 +102,13 @@ fn open(path: &Path, flags: OFlags, mode: u32) -> Result<File> {
     Ok(fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(mode))?.into())
 }
 
+/// Those that count: not the ones whose calls have all failed.
 fn read_notes(log: &Path) -> Result<Vec<Note>> {
-    let notes = entries(log)?.into_iter().filter(|it| it.extension().is_some_and(|it| it == "was"));
-    let read = |it: PathBuf| {
+    let all = entries(log)?;
+    let of_kind = |kind| all.iter().filter(move |it| it.extension() == Some(OsStr::new(kind)));
+    let claimed = BTreeSet::from_iter(of_kind("by").map(|it| it.file_prefix()));
+    let notes = of_kind("was").filter(|it| claimed.contains(&it.file_prefix()));
+    let read = |it: &PathBuf| {
         let note = Note::parse(it.read_link()?.as_os_str().as_bytes());
         note.ok_or_else(|| std::io::ErrorKind::InvalidData.into())
     };
@@ -125,6 +139,10 @@ impl Note {
             group: number()? as u32,
             path: OsStr::from_bytes(fields.next()?).into(),
         })
+    }
+
+    fn existed(&self) -> bool {
+        matches!(self.was, Was::File | Was::Folder)
     }
 
     fn undo(&self, log: &Path, aside: &Aside<'_>) -> Result<()> {

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from saltpan import _native
-from saltpan._restarts import listings
+from saltpan._restarts import listings, looks
 
 _MAX_HASHED_BYTES = 64 << 20
 """For all that is read before one loop. The larger files are compared by size and time."""
@@ -198,6 +198,7 @@ def _add_hook() -> None:
                 elif event == "os.rename":
                     _note_open(arguments[1], os.O_WRONLY | os.O_TRUNC)
                 else:
-                    listings.note_event(event, arguments, sys._getframe().f_back)
+                    listings.note_event(event, arguments, looks.skip(sys._getframe().f_back))
 
+    looks.watch()
     sys.addaudithook(hear)

@@ -1,9 +1,11 @@
 """The listings, of folders and of the pool, and the look-ups that a job makes outside its steps.
 
 A restart must find the same names. The working folder and the whole pool are left out unless there
-is a pattern, since logs and other jobs change them all the time.
+is a pattern, since logs and other jobs change them all the time. Of such a folder, only the job's
+own steps must leave the names alone.
 """
 
+import contextlib
 import dis
 import glob
 import os
@@ -16,7 +18,17 @@ from saltpan import _native
 from saltpan._restarts.modules import is_own
 
 EVENTS = ("os.listdir", "os.scandir", "glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob")
-_GO_BETWEENS = ("glob", "iglob", "rglob", "iterdir", "walk", "_walk", "__iter__", "__contains__")
+_GO_BETWEENS = frozenset(
+    (
+        *("glob", "iglob", "rglob", "iterdir", "walk", "_walk", "__iter__", "__contains__"),
+        *("exists", "lexists", "isfile", "isdir", "islink", "is_file", "is_dir", "is_symlink"),
+        *("stat", "lstat", "getsize", "getmtime", "getctime"),
+    )
+)
+"""Libraries' functions that hand the answer on to their caller."""
+_EVERY_NAME = "*"
+"""To look for this name in a folder is to list the folder."""
+_stat = os.stat
 
 _of_folders: dict[str, list[str]] = {}
 """The paths in each since the last loop, by the words for it."""
@@ -35,8 +47,8 @@ class _Searched(list[str]):
 
 def note_names(connection: _native.Connection, prefix: str, names: list[str]) -> list[str]:
     """The calling method has found these names of the pool. It must return the result."""
-    caller = _watched_caller(sys._getframe(1).f_back)
-    if caller and _only_searches(caller):
+    caller = watched_caller(sys._getframe(1).f_back)
+    if caller and only_searches(caller):
         searched = _Searched(names)
         searched.connection = connection
         return searched
@@ -48,17 +60,18 @@ def note_names(connection: _native.Connection, prefix: str, names: list[str]) ->
 
 def note_lookup(connection: _native.Connection, name: str) -> None:
     """The calling method looks up a name of the pool."""
-    if _watched_caller(sys._getframe(1).f_back):
+    if watched_caller(sys._getframe(1).f_back):
         connection.note_lookup(name)
 
 
 def note_event(event: str, arguments: tuple[Any, ...], caller: FrameType | None) -> None:
     """A folder is about to be listed. The event does not have the result, so it is listed twice."""
-    if not (caller := _watched_caller(caller)) or _only_searches(caller):
+    if not (caller := watched_caller(caller)) or only_searches(caller):
         return
     if event.startswith("os."):
         top, pattern = os.path.abspath(os.fsdecode(arguments[0] or ".")), "*"
         if os.getcwd() == top or top in ("/", "/tmp") or top.startswith(("/proc", "/sys", "/dev")):
+            look_for(top, _EVERY_NAME)
             return
         found: Iterable[Any] = os.listdir(top)
     elif event.startswith("glob."):
@@ -69,6 +82,12 @@ def note_event(event: str, arguments: tuple[Any, ...], caller: FrameType | None)
         found = getattr(arguments[0].absolute(), event.rpartition(".")[2])(pattern)
     what = f"the listing {os.path.join(top, pattern)!a}"
     _of_folders[what] = [os.path.join(top, it) for it in found]
+
+
+def look_for(folder: str, name: str) -> None:
+    """Have the preloaded library log a look, after which no step may make or remove that name."""
+    with contextlib.suppress(OSError, ValueError):
+        _stat(os.path.join(folder, name))
 
 
 def enter_loop() -> None:
@@ -82,7 +101,7 @@ def _note(what: str, names: Iterable[str]) -> None:
     _native.note_input(what, _native.hash_bytes(ascii(sorted(names)).encode(), 0))
 
 
-def _watched_caller(caller: FrameType | None) -> FrameType | None:
+def watched_caller(caller: FrameType | None) -> FrameType | None:
     """None if a restart may get another answer, or if a library has made the call for itself."""
     if not _native.watches_inputs():
         return None
@@ -91,7 +110,7 @@ def _watched_caller(caller: FrameType | None) -> FrameType | None:
     return caller
 
 
-def _only_searches(caller: FrameType) -> bool:
+def only_searches(caller: FrameType) -> bool:
     """Whether it only asks if one name is in the listing."""
     following = (it for it in caller.f_code.co_code[caller.f_lasti + 2 :: 2] if it)
     return next(following, None) == dis.opmap["CONTAINS_OP"]

@@ -33,6 +33,9 @@ def restore_backup(
     overwrite: bool = False,
     attributes: Choice | None = None,
     owner: int | str | None = None,
+    # It keeps a shared array shared through a rollback; there is no gain to measure. It is off
+    # since a replaced array's saved mode may be stale, and reopen values that were closed later.
+    # Use it when you know that nobody has closed them. See journal/rights-follow-ids.md.
     keep_modes: bool = False,
     jobs: int = 4,
 ) -> list[str]:

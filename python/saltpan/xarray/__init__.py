@@ -50,6 +50,9 @@ def write_dataset(
     # one call. See journal/bug-DS25-template-reads-as-zero.md.
     template: bool = False,
     key: str | int | None = None,
+    # It lets an axis have a label twice, and spares reading the stored ones; that was not measured.
+    # It is off since a call that runs again then doubles its rows. Use it for labels that repeat,
+    # such as hours of the day, with a `key`. See journal/repeats-by-labels-and-keys.md.
     allow_repeats: bool = False,
     pool: Pool | str | os.PathLike[str] | None = None,
 ) -> Any:

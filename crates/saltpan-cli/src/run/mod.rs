@@ -55,9 +55,15 @@ pub struct RunArgs {
     #[arg(long, value_name = "N", default_value_t = 10)]
     max_restarts: u32,
     /// Start the program again, from its last committed step, when a node is lost or drained; SALTPAN_RESTARTABLE=1 does the same
+    // The job then loses one step to a crash, and not the rest of its run, and a drain need not wait
+    // for it. It is off since a restart repeats the code outside the steps, which is safe only in a program
+    // written for that, and since Python's checks cost 2 ms a step or more. Turn it on once
+    // `--restart-every` has given the same answer. See journal/restarts-by-consent.md.
     #[arg(long)]
     restartable: bool,
     /// As a test of a restartable job: after every N committed steps, throw the next away and restart the ranks
+    // It shows what the checks cannot, and is off since it only costs time. Use it on a short run
+    // before a long one. See journal/restarts-by-consent.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     restart_every: Option<u64>,
     /// The program and its arguments

@@ -7,6 +7,7 @@ mod checks;
 mod closing;
 mod copies;
 mod edit;
+mod gifts;
 mod holds;
 mod joining;
 mod live;
@@ -35,6 +36,7 @@ pub(crate) use self::array::{Array, Epoch, kind};
 pub(crate) use self::capture::{Capture, SavedRecord};
 use self::copies::Copies;
 pub(crate) use self::edit::Edit;
+use self::gifts::Gifts;
 use self::holds::Holds;
 pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{PAGE_PIECES, VersionedMap};
@@ -94,6 +96,8 @@ pub(crate) struct Arrays {
     /// Those that an entry has made or updated, while a rebuild wants to know.
     #[serde(skip)]
     pub touched: Option<BTreeSet<ArrayId>>,
+    #[serde(default)]
+    pub gifts: Gifts,
 }
 
 impl Arrays {

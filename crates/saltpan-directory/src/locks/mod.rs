@@ -321,7 +321,7 @@ impl Locks {
         tickets.filter_map(|&(_, ticket)| self.by_ticket(ticket))
     }
 
-    /// Whether a part of a batch has asked for locks, and has yet to end.
+    /// Whether a part of a batch that writes or appends has begun, and has yet to end.
     pub fn has_open_part(&self, batch: TxnId) -> bool {
         self.of_batch(batch, false).chain(self.of_batch(batch, true)).any(|it| !it.is_staged)
     }

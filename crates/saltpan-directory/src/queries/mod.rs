@@ -91,6 +91,7 @@ impl Directory {
             Query::Accesses { arrays, version, is_kept } => Answer::Accesses(
                 arrays.iter().map(|&id| self.arrays.accesses_to(id, *version, *is_kept)).collect(),
             ),
+            Query::Givers { uid } => Answer::Givers(self.arrays.gifts.givers_to(*uid)),
             Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
             Query::Landed { txn, arrays, since } => {
                 Answer::Landed(self.landed(*txn, arrays, *since))

@@ -33,7 +33,9 @@ impl Directory {
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
             }
-            (Query::Accesses { .. } | Query::Holds(_), _) => self.names().last_stamp(),
+            (Query::Accesses { .. } | Query::Holds(_) | Query::Givers { .. }, _) => {
+                self.names().last_stamp()
+            }
             // Any change may be why a shard is garbage, or why locks were not given.
             (_, Ok(answer)) if names_garbage(answer) => self.version,
             (Query::Granted { .. }, Err(_)) => self.version,

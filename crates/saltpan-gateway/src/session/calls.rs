@@ -40,6 +40,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Group { .. }
             | Call::Accesses { .. }
             | Call::Purged { .. }
+            | Call::Givers
             | Call::Doubts { .. }
     )
 }
@@ -195,6 +196,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             engine.accesses(arrays, version, is_kept).await.map(Reply::Accesses)
         }
         Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
+        Call::Givers => engine.givers(user.uid).await.map(Reply::Givers),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
         Call::Jobs { name } => {
             name.iter().try_for_each(|name| saltpan_proto::check_name_length(name))?;

@@ -86,6 +86,8 @@ pub enum Query {
     Holds(Pin),
     /// Fails unless this user has accepted every forced recovery.
     Accepted { uid: u32 },
+    /// The users whose arrays have become this user's, each with the last version at which one left them.
+    Givers { uid: u32 },
 }
 
 /// The answer to a [`Query`].
@@ -129,6 +131,7 @@ pub enum Answer {
     Pin(Vec<Option<PinnedArray>>),
     Holds,
     Accepted,
+    Givers(Vec<(u32, Version)>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

@@ -249,6 +249,14 @@ impl Directory {
         if user.operator && !created.is_empty() {
             self.catalog.operators.insert(user.uid);
         }
+        for (&id, entry) in &entries {
+            // One that is still being built has no earlier form.
+            let is_built = |it: &&Array| !it.is_group && !self.arrays.tree.is_hidden(id);
+            let giver = self.arrays.get(id).filter(is_built).map(|it| it.access.owner);
+            if let Some(giver) = giver.filter(|&it| it != entry.access.owner) {
+                self.arrays.gifts.note(giver, entry.access.owner, self.version);
+            }
+        }
         let before = std::mem::replace(&mut self.arrays.tree, tree);
         created.into_values().for_each(|record| self.arrays.insert(record));
         let version = self.version;
