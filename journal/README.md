@@ -10,6 +10,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | Entry | The question |
 |---|---|
 | [restarts-by-consent](restarts-by-consent.md) | Which jobs are run again, and how is a mistake refused before it does harm? |
+| [mpi-worlds](mpi-worlds.md) | How does an MPI program outlive a machine, with the site's own launcher? |
 | [first-writes-and-looks](first-writes-and-looks.md) | When does a file count as changed, or as looked for? Who knows of an open append, or of a gift? |
 | [undoing-files](undoing-files.md) | What becomes of the files that an uncommitted step has changed? |
 | [what-a-restart-reads](what-a-restart-reads.md) | Which names, files, pipes and workers must a restart find unchanged? |

@@ -4,6 +4,9 @@
 # Runs a team. With that variable, the job goes on with the machines that are left when one dies or is
 # drained. If none is left it is requeued, and carries on from its last step. Without it, the job is
 # never run again.
+#
+# For an MPI program, add SALTPAN_MPI=1. If srun needs options for that, give them as in
+# SALTPAN_MPIEXEC='srun --mpi=pmix'.
 #SBATCH --job-name=saltpan-team
 #SBATCH --nodes=8
 #SBATCH --exclusive

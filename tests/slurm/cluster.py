@@ -30,6 +30,7 @@ StateSaveLocation={dir}/controller
 SlurmctldPidFile={dir}/controller/pid
 SlurmctldLogFile={dir}/controller/log
 SlurmdSpoolDir={dir}/%n
+TmpFS={dir}/%n
 SlurmdPidFile={dir}/%n.pid
 SlurmdLogFile={dir}/%n.log
 HealthCheckProgram={dir}/health-check

@@ -74,6 +74,9 @@ pub enum Command {
     },
     /// Run a job of many ranks, and see it through crashes and drains
     Run(RunArgs),
+    /// For `saltpan run --mpi`: be one task of the MPI launcher
+    #[command(hide = true)]
+    MpiTask { world: String },
     /// Print the flags that compile a C or Fortran program with libsaltpan
     #[command(after_help = "Examples:
   cc heat.c $(saltpan flags) -o heat

@@ -56,6 +56,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
                 None => preload::exec(&command, &target.environment()),
             }
         }
+        Command::MpiTask { world } => run::run_task(&world),
         Command::Run(args) => run::run(&target, args),
         Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
         Command::Node { config } => saltpan_node::run(&config),

@@ -152,6 +152,9 @@ impl Was {
 /// One of these is set in a process that `mpiexec`, or `srun` with MPI, has started.
 pub const MPI_RANK_VARIABLES: [&str; 3] = ["PMI_RANK", "PMIX_RANK", "OMPI_COMM_WORLD_RANK"];
 
+/// Under `saltpan run --mpi`, it has the [`allocation`]. The MPI world must then be the team.
+pub const MPI_WORLD_VARIABLE: &str = "SALTPAN_MPI_WORLD";
+
 /// What a call has done to a file.
 ///
 /// A record of the log has this number; the process's id, or 0 under [`REPEATABLE_VARIABLE`]; the
@@ -210,8 +213,16 @@ pub static LIBRARY_PLACES: LazyLock<Vec<String>> = LazyLock::new(|| {
         "PMIX_SERVER_TMPDIR",
     ];
     // MPI and Kerberos make these at the top of the temporary folder.
-    const SESSIONS: [&str; 7] =
-        ["ompi.", "openmpi-sessions-", "prte.", "pmix.", "pmix_dstor_", "mpich_shar_", "krb5cc_"];
+    const SESSIONS: [&str; 8] = [
+        "ompi.",
+        "openmpi-sessions-",
+        "prte.",
+        "pmix.",
+        "pmix_dstor_",
+        "spmix_appdir_",
+        "mpich_shar_",
+        "krb5cc_",
+    ];
     let folder = |name: &str| {
         let path = std::env::var(name).ok().filter(|it| it.starts_with('/'))?;
         Some(format!("{}/", path.trim_end_matches('/')))

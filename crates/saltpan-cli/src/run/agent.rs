@@ -21,7 +21,7 @@ pub use super::decision::LOST_AFTER;
 use super::decision::{CRASHED_AFTER, Decider, Disruption, Heard, Limits, Status};
 use super::launch::{Launch, Site};
 use super::output::Output;
-use super::ranks::{Ranks, Standing};
+use super::ranks::{Mpi, Ranks, Standing};
 
 /// What the agents of one process share.
 pub struct Job {
@@ -167,6 +167,7 @@ impl Agent {
             expected_nodes: launch.expected_nodes,
             max_restarts: launch.args.max_restarts,
             is_test: launch.args.restart_every.is_some(),
+            needs_blocks: launch.args.mpi,
             fresh: launch.fresh(),
         };
         let decider = Decider::new(limits, Instant::now());
@@ -288,7 +289,24 @@ impl Agent {
             _ if complaint == Some(Complaint::Read) && ranks.has_failed() => Disruption::FailedRead,
             _ => Disruption::None,
         };
-        Ok(Status { attempt, disruption, is_back, total_steps: memory.total_steps, ranks, report })
+        let (launch, total_steps) = (&self.job.launch, memory.total_steps);
+        let host = if launch.args.mpi { launch.host() } else { String::new() };
+        Ok(Status { attempt, disruption, is_back, total_steps, ranks, report, host })
+    }
+
+    fn mpi(&self, pool: &Pool, plan: &Plan) -> Result<Mpi> {
+        let (launch, name) = (&self.job.launch, digest([plan.team().key.into()]));
+        if plan.placement[0] != self.site.node {
+            return Ok(Mpi { name, request: None, since: Instant::now() });
+        }
+        let call = TeamCall::Post { board: launch.id.clone(), post: None, fresh_ms: 0 };
+        let TeamReply::Board(Some(posts)) = pool.team_call(call)? else { bail!("no board") };
+        let host_of = |it: Post| Ok((it.node, codec::decode::<Status>(&it.bytes)?.host));
+        let mut hosts = Result::<BTreeMap<_, _>>::from_iter(posts.into_iter().map(host_of))?;
+        hosts.insert(self.site.node, launch.host());
+        let hosts = Option::from_iter(plan.placement.iter().map(|node| hosts.get(node).cloned()));
+        let request = launch.world_request(&name, hosts.context("a node has yet to post again")?);
+        Ok(Mpi { name, request: Some(request), since: Instant::now() })
     }
 
     fn prepare_ranks(&self, pool: &Pool, record: &Record) -> Result<()> {
@@ -298,6 +316,7 @@ impl Agent {
             return Ok(());
         }
         let fence = record.fence(pool)?.context("the plan has changed")?;
+        let mpi = self.job.launch.args.mpi.then(|| self.mpi(pool, &record.plan)).transpose()?;
         let (launch, mut ranks) = (&self.job.launch, self.ranks.lock());
         if !self.is_retired.load(SeqCst) {
             let team = record.plan.team();
@@ -310,7 +329,8 @@ impl Agent {
                 command.envs(rank_variables(&team, rank, fence, restarts));
                 (rank, command)
             };
-            *ranks = Some(Ranks::new(record.plan.attempt, own.into_iter().map(command).collect())?);
+            *ranks =
+                Some(Ranks::new(record.plan.attempt, own.into_iter().map(command).collect(), mpi)?);
         }
         Ok(())
     }

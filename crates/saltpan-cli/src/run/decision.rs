@@ -47,6 +47,9 @@ pub struct Status {
     pub total_steps: u64,
     pub ranks: Standing,
     pub report: Report,
+    /// With `--mpi`: the agent's machine.
+    #[serde(default)]
+    pub host: String,
 }
 
 pub struct Heard {
@@ -71,6 +74,8 @@ pub struct Limits {
     pub max_restarts: u32,
     /// The ranks ask for restarts by themselves, for `--restart-every`.
     pub is_test: bool,
+    /// Every MPI launcher can place ranks in blocks, and not all in any other way.
+    pub needs_blocks: bool,
     pub fresh: Duration,
 }
 
@@ -248,7 +253,8 @@ impl Decider {
         if nodes.is_empty() {
             return stop(plan, TRY_AGAIN, "none of the job's nodes is in service".into());
         }
-        let placement = place(plan.ranks as usize, &nodes, &plan.placement);
+        let before = if self.limits.needs_blocks { &[][..] } else { &plan.placement };
+        let placement = place(plan.ranks as usize, &nodes, before);
         Plan { attempt: plan.attempt + 1, placement, phase: Phase::Running, ..plan }
     }
 }
@@ -362,8 +368,13 @@ mod tests {
             ..Plan::default()
         };
         let (start, mut board) = (Instant::now(), Board::new());
-        let limits =
-            Limits { expected_nodes: 3, max_restarts: 1, is_test: false, fresh: 16 * TICK };
+        let limits = Limits {
+            expected_nodes: 3,
+            max_restarts: 1,
+            is_test: false,
+            needs_blocks: false,
+            fresh: 16 * TICK,
+        };
         let mut decider = Decider::new(limits, start);
         (0..300).find_map(|tick| {
             for heard in board.values_mut() {

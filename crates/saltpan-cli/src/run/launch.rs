@@ -8,10 +8,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use saltpan_client::Pool;
 use saltpan_proto::NodeId;
-use saltpan_proto::preload::{FILE_LOG_VARIABLE, MPI_RANK_VARIABLES};
+use saltpan_proto::preload::{
+    FILE_LOG_VARIABLE, MPI_RANK_VARIABLES, MPI_WORLD_VARIABLE, allocation,
+};
 
 use super::RunArgs;
 use super::ranks::FILES_LIMIT;
+use super::world::{LOCAL_HOST, Request};
 use crate::standin::StandIns;
 use crate::target::{self, Target};
 
@@ -118,6 +121,21 @@ impl Launch {
         Duration::from_millis(1500) + self.tick()
     }
 
+    /// This machine, as an MPI launcher knows it.
+    pub fn host(&self) -> String {
+        let named = std::env::var("SLURMD_NODENAME").ok().filter(|_| !self.is_alone);
+        named.unwrap_or_else(|| LOCAL_HOST.into())
+    }
+
+    /// What starts the MPI world that has this name, given the machine of each rank.
+    pub fn world_request(&self, world: &str, hosts: Vec<String>) -> Request {
+        let given = self.args.mpiexec.as_deref().filter(|it| !it.trim().is_empty());
+        let launcher = given.unwrap_or(if self.is_alone { "mpiexec" } else { "srun" });
+        let mut task = Command::new(&self.program);
+        task.args(["mpi-task", world]);
+        Request { words: launcher.split_whitespace().map(String::from).collect(), hosts, task }
+    }
+
     /// What starts one rank, but for the variables that say which.
     pub fn rank_command(&self, site: &Site) -> Command {
         let mut command = Command::new(&self.program);
@@ -127,12 +145,17 @@ impl Launch {
             command.args(["--node", &site.node.to_string()]);
         }
         command.arg("--").args(&self.args.command).env("SALTPAN_JOB", &self.name);
-        // Each rank has its own log of files, and none has the launcher's place in an MPI job.
-        for name in MPI_RANK_VARIABLES.into_iter().chain([FILE_LOG_VARIABLE]) {
+        // Each rank has its own log of files, and a job that it launches needs its own --mpi.
+        for name in [FILE_LOG_VARIABLE, "SALTPAN_MPI", MPI_WORLD_VARIABLE] {
             command.env_remove(name);
         }
-        if self.args.ranks > 1 {
-            command.envs(NO_MPI_LAUNCHER.map(|name| (name, "saltpan-run-is-no-mpiexec")));
+        if self.args.mpi {
+            command.env(MPI_WORLD_VARIABLE, allocation());
+        } else {
+            // None has the launcher's place in an MPI job.
+            MPI_RANK_VARIABLES.iter().for_each(|name| _ = command.env_remove(name));
+            let absent = NO_MPI_LAUNCHER.map(|name| (name, "saltpan-run-is-no-mpiexec"));
+            command.envs(absent.into_iter().filter(|_| self.args.ranks > 1));
         }
         // Output to a pipe would be held back, and lost if the rank is killed.
         command.env("PYTHONUNBUFFERED", "1").env("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");

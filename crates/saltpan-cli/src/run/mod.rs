@@ -5,14 +5,18 @@
 //! An agent runs the `ranks` that the job's plan gives its node, and posts how they stand. Whichever
 //! agent the board picks takes the next `decision`, and changes the plan by compare-and-swap. So any
 //! of them may die, and two that decide at once do no harm.
+//!
+//! With `--mpi`, the site's launcher starts the ranks as one `world`, and each is a `guest` of its agent.
 
 mod admission;
 mod agent;
 mod decision;
+mod guest;
 mod launch;
 mod output;
 mod placement;
 mod ranks;
+mod world;
 
 use std::ffi::OsString;
 use std::sync::Arc;
@@ -27,6 +31,7 @@ use saltpan_team as team;
 use saltpan_team::record::{Phase, Plan, Record};
 
 use self::agent::{Agent, Job};
+pub use self::guest::run_task;
 use self::launch::Launch;
 pub use self::ranks::become_rank;
 use crate::exit::JobFailed;
@@ -43,6 +48,7 @@ const EXIT_GRACE: Duration = Duration::from_secs(2);
 #[command(after_help = "Examples:
   saltpan run --ranks 8 -- python diffusion.py
   saltpan run --ranks 8 --restartable --restart-every 1 -- python diffusion.py
+  saltpan run --ranks 8 --restartable --mpi -- ./model
   srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 saltpan run --restartable --ranks 1024 -- ./model")]
 pub struct RunArgs {
     /// How many processes the job has, on all nodes together
@@ -66,6 +72,15 @@ pub struct RunArgs {
     // before a long one. See journal/restarts-by-consent.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     restart_every: Option<u64>,
+    /// Start the ranks as one MPI world, in the team's order, by the site's mpiexec or srun; SALTPAN_MPI=1 does the same
+    // An MPI model can then outlive a node. It is off since it needs MPI's launcher, and since a restart
+    // then moves most ranks off their cached data. Turn it on for any program that calls `MPI_Init`. See
+    // journal/mpi-worlds.md.
+    #[arg(long, env = "SALTPAN_MPI", value_parser = clap::builder::FalseyValueParser::new())]
+    mpi: bool,
+    /// With --mpi: the launcher of the program's MPI library, and any options, parted by spaces [default: srun for several machines, or else mpiexec]
+    #[arg(long, env = "SALTPAN_MPIEXEC", value_name = "COMMAND")]
+    mpiexec: Option<String>,
     /// The program and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
     pub command: Vec<OsString>,
@@ -89,6 +104,11 @@ pub fn run(target: &Target, mut args: RunArgs) -> Result<()> {
         "--restart-every needs --restartable"
     );
     ensure!(!args.restartable || crate::preload::library().is_some(), team::NEEDS_PRELOAD);
+    ensure!(
+        !args.mpi || crate::preload::library().is_some(),
+        "--mpi needs the preloaded library, which checks that the ranks are one world; unset \
+         SALTPAN_PRELOAD, or see `saltpan doctor`"
+    );
     team::admit_launch()?;
     if !args.restartable {
         team::check_requeue()?;

@@ -1,7 +1,7 @@
 //! Brings the ranks' output to one terminal, in whole lines, above a progress bar.
 
-use std::io::{self, PipeReader, Read, Write};
-use std::process::Command;
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -48,6 +48,7 @@ struct Shared {
     last_error_line: Mutex<String>,
     /// From then on, only what is in the pipes already is copied.
     deadline: OnceLock<Instant>,
+    is_muted: AtomicBool,
 }
 
 impl Output {
@@ -129,10 +130,9 @@ impl Output {
         }
     }
 
-    /// Gives a command pipes for its output, and copies from them.
-    pub fn relay(self: &Arc<Self>, command: &mut Command) -> io::Result<Relay> {
+    /// Makes pipes for a process's output and errors, and copies from them.
+    pub fn relay(self: &Arc<Self>) -> io::Result<(Relay, [PipeWriter; 2])> {
         let ((out, out_end), (errors, errors_end)) = (io::pipe()?, io::pipe()?);
-        command.stdout(out_end).stderr(errors_end);
         let shared = Arc::<Shared>::default();
         let start = |pipe, is_error| {
             let (output, shared) = (self.clone(), shared.clone());
@@ -140,7 +140,10 @@ impl Output {
             let copy = move || drop(output.copy(pipe, is_error, &shared));
             std::thread::Builder::new().stack_size(256 << 10).spawn(copy)
         };
-        Ok(Relay { threads: [start(out, false)?, start(errors, true)?], shared })
+        Ok((
+            Relay { threads: [start(out, false)?, start(errors, true)?], shared },
+            [out_end, errors_end],
+        ))
     }
 
     fn copy(&self, mut pipe: PipeReader, is_error: bool, shared: &Shared) -> io::Result<()> {
@@ -160,7 +163,7 @@ impl Output {
                 *shared.last_error_line.lock() =
                     line[..line.floor_char_boundary(MAX_QUOTED_BYTES)].into();
             }
-            if !due.is_empty() {
+            if !due.is_empty() && !shared.is_muted.load(SeqCst) {
                 self.write(is_error, &due)?;
             }
             if is_last {
@@ -171,6 +174,11 @@ impl Output {
 }
 
 impl Relay {
+    /// What is written from now on is dropped.
+    pub fn mute(&self) {
+        self.shared.is_muted.store(true, SeqCst);
+    }
+
     pub fn last_error_line(&self) -> String {
         self.shared.last_error_line.lock().clone()
     }

@@ -12,7 +12,9 @@ use saltpan_client::{Complaint, Complaints};
 use saltpan_proto::team::{Break, Progress};
 use serde::{Deserialize, Serialize};
 
+use super::guest::Guest;
 use super::output::{Output, Relay};
+use super::world::{Request, START_WITHIN, World};
 
 /// It leads the ranks' process group, and kills the group once its input ends, as that does however
 /// the launcher dies.
@@ -34,6 +36,11 @@ pub fn become_rank(files_limit: u64) -> io::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let limit = Rlimit { current: Some(files_limit), ..process::getrlimit(Resource::Nofile) };
     Ok(process::setrlimit(Resource::Nofile, limit)?)
+}
+
+/// Starts a [`WATCHDOG`], whose process id is that of its group.
+pub fn start_watchdog() -> io::Result<Child> {
+    Command::new("/bin/sh").args(["-c", WATCHDOG]).stdin(Stdio::piped()).process_group(0).spawn()
 }
 
 /// How a node's ranks stand.
@@ -72,9 +79,35 @@ pub struct Failure {
     pub age_ms: u64,
 }
 
+/// The oldest failure is blamed. An MPI launcher's follows from any rank's own, and the deaths that it
+/// causes follow from that, so they count as younger, whenever they are seen.
+const OWN_AGE_MS: u64 = 2;
+const WORLD_AGE_MS: u64 = 1;
+const ENDED_AGE_MS: u64 = 0;
+
+impl Failure {
+    fn plain(status: u8, words: String, age_ms: u64) -> Self {
+        Self { status, words, quote: String::new(), is_culprit: false, age_ms }
+    }
+}
+
+enum Process {
+    Child(Child),
+    Guest(Guest),
+}
+
+/// With `--mpi`.
+pub struct Mpi {
+    /// The name under which the ranks' tasks find their agents.
+    pub name: String,
+    /// Only on the node of rank 0, until it is started.
+    pub request: Option<Request>,
+    pub since: Instant,
+}
+
 struct Rank {
     number: u32,
-    process: Child,
+    process: Process,
     relay: Relay,
     exit: Option<(Instant, ExitStatus)>,
 }
@@ -85,6 +118,8 @@ pub struct Ranks {
     waiting: VecDeque<(u32, Command)>,
     watchdog: Option<Child>,
     ranks: Vec<Rank>,
+    mpi: Option<Mpi>,
+    world: Option<World>,
     cannot_start: Option<io::Error>,
     complaints: Complaints,
     /// The most telling that [`Self::poll`] has taken since the last [`Self::complaint`].
@@ -95,12 +130,18 @@ pub struct Ranks {
 
 impl Ranks {
     /// None runs before [`Self::start_some`].
-    pub fn new(attempt: u32, waiting: VecDeque<(u32, Command)>) -> io::Result<Self> {
+    pub fn new(
+        attempt: u32,
+        waiting: VecDeque<(u32, Command)>,
+        mpi: Option<Mpi>,
+    ) -> io::Result<Self> {
         Ok(Self {
             attempt,
             waiting,
             watchdog: None,
             ranks: Vec::new(),
+            mpi,
+            world: None,
             cannot_start: None,
             complaints: Complaints::listen(rand::random())?,
             new_complaint: None,
@@ -121,14 +162,7 @@ impl Ranks {
     }
 
     fn group(&mut self) -> io::Result<i32> {
-        let start = || {
-            Command::new("/bin/sh")
-                .args(["-c", WATCHDOG])
-                .stdin(Stdio::piped())
-                .process_group(0)
-                .spawn()
-        };
-        let watchdog = self.watchdog.take().map_or_else(start, Ok)?;
+        let watchdog = self.watchdog.take().map_or_else(start_watchdog, Ok)?;
         Ok(self.watchdog.insert(watchdog).id().cast_signed())
     }
 
@@ -137,9 +171,19 @@ impl Ranks {
         while started.elapsed() < START_SLICE
             && let Some((number, mut command)) = self.waiting.pop_front()
         {
-            command.process_group(group).stdin(Stdio::null()).envs([self.complaints.variable()]);
-            let relay = output.relay(&mut command)?;
-            self.ranks.push(Rank { number, process: command.spawn()?, relay, exit: None });
+            command.envs([self.complaints.variable()]);
+            let (relay, pipes) = output.relay()?;
+            let process = if let Some(mpi) = &self.mpi {
+                Process::Guest(Guest::expect(&mpi.name, number, &command, pipes)?)
+            } else {
+                let [out, errors] = pipes;
+                command.process_group(group).stdin(Stdio::null()).stdout(out).stderr(errors);
+                Process::Child(command.spawn()?)
+            };
+            self.ranks.push(Rank { number, process, relay, exit: None });
+        }
+        if let Some(request) = self.mpi.as_mut().and_then(|it| it.request.take()) {
+            self.world = Some(World::start(&request, output)?);
         }
         Ok(())
     }
@@ -147,11 +191,16 @@ impl Ranks {
     /// Notes which have exited, and gives how many have not.
     pub fn poll(&mut self) -> usize {
         for rank in self.ranks.iter_mut().filter(|rank| rank.exit.is_none()) {
-            rank.exit = rank.process.try_wait().ok().flatten().map(|it| (Instant::now(), it));
+            let exit = match &mut rank.process {
+                Process::Child(child) => child.try_wait().ok().flatten(),
+                Process::Guest(guest) => guest.poll(),
+            };
+            rank.exit = exit.map(|it| (Instant::now(), it));
         }
+        let has_world = self.world.as_mut().is_some_and(World::poll);
         // A rank complains before it exits.
         self.new_complaint = self.new_complaint.max(self.complaints.take());
-        self.running().count()
+        self.running().count() + usize::from(has_world)
     }
 
     /// How the pool has failed these ranks in the present step. `progress` must be newer than the last
@@ -176,10 +225,14 @@ impl Ranks {
         let is_culprit = |rank: &Rank| broken == Some(&Break::RankLeft(rank.number));
         let failure = |rank: &Rank| {
             let (at, exit) = rank.exit.filter(|(_, exit)| !exit.success())?;
-            let (status, words) = describe(rank.number, exit);
+            if matches!(rank.process, Process::Guest(Guest::Ended)) {
+                let words = format!("rank {} was ended by the MPI launcher", rank.number);
+                return Some(Failure::plain(1, words, ENDED_AGE_MS));
+            }
+            let (status, words) = describe(&format!("rank {}", rank.number), exit);
             let was_killed = exit.signal() == Some(libc::SIGKILL);
             let quote = if was_killed { String::new() } else { rank.relay.last_error_line() };
-            let age_ms = at.elapsed().as_millis() as u64;
+            let age_ms = OWN_AGE_MS + at.elapsed().as_millis() as u64;
             Some(Failure { status, words, quote, is_culprit: is_culprit(rank), age_ms })
         };
         let unstarted = self.cannot_start.iter().map(|error| {
@@ -187,14 +240,41 @@ impl Ranks {
             Failure { status: 1, words, quote: String::new(), is_culprit: true, age_ms: u64::MAX }
         });
         let failures = self.ranks.iter().filter_map(failure).chain(unstarted);
+        let failure =
+            failures.chain(self.world_failure()).max_by_key(|it| (it.is_culprit, it.age_ms));
+        let has_world = self.world.as_ref().is_some_and(|it| it.exit.is_none());
+        // After `MPI_Abort`, only the MPI launcher's exit has the status.
+        let awaits_world =
+            has_world && failure.as_ref().is_some_and(|it| it.age_ms == ENDED_AGE_MS);
         Standing {
-            running: self.running().count() + self.waiting.len(),
-            is_culprit_running: self.running().any(is_culprit),
-            failure: failures.max_by_key(|it| (it.is_culprit, it.age_ms)),
+            running: self.running().count() + self.waiting.len() + usize::from(has_world),
+            is_culprit_running: self.running().any(is_culprit) || awaits_world,
+            failure,
         }
     }
 
+    fn world_failure(&self) -> Option<Failure> {
+        let Mpi { since, .. } = self.mpi.as_ref()?;
+        let is_awaited = |it: &Rank| matches!(it.process, Process::Guest(Guest::Awaited { .. }));
+        let exit = self.world.as_ref().and_then(|it| Some((&it.name, it.exit?)));
+        let (status, words) = match exit {
+            Some((name, exit)) if !exit.success() => describe(name, exit),
+            _ if exit.is_some() || since.elapsed() > START_WITHIN => {
+                let number = self.ranks.iter().find(|it| is_awaited(it))?.number;
+                (1, format!("the MPI launcher did not start rank {number}"))
+            }
+            _ => return None,
+        };
+        Some(Failure::plain(status, words, WORLD_AGE_MS))
+    }
+
     pub fn signal(&self, signal: Signal) {
+        self.world.iter().for_each(World::silence);
+        for rank in &self.ranks {
+            if let Process::Guest(guest) = &rank.process {
+                guest.signal(signal);
+            }
+        }
         // The watchdog has not been waited for, so the group's number is still its own.
         if let Some(watchdog) = &self.watchdog {
             let _ = process::kill_process_group(Pid::from_child(watchdog), signal);
@@ -202,26 +282,33 @@ impl Ranks {
     }
 }
 
-fn describe(number: u32, exit: ExitStatus) -> (u8, String) {
+fn describe(who: &str, exit: ExitStatus) -> (u8, String) {
     match (exit.signal(), exit.code().unwrap_or(1)) {
         (Some(libc::SIGKILL), _) => {
-            (137, format!("rank {number} was killed (SIGKILL), as happens when memory runs out"))
+            (137, format!("{who} was killed (SIGKILL), as happens when memory runs out"))
         }
         (Some(signal), _) => {
             let name = signal_hook::low_level::signal_name(signal).unwrap_or("a signal");
-            (128 + signal as u8, format!("rank {number} died of {name}"))
+            (128 + signal as u8, format!("{who} died of {name}"))
         }
-        (None, code) => (code as u8, format!("rank {number} exited with status {code}")),
+        (None, code) => (code as u8, format!("{who} exited with status {code}")),
     }
 }
 
 impl Drop for Ranks {
     fn drop(&mut self) {
         self.signal(Signal::KILL);
-        for process in self.ranks.iter_mut().map(|it| &mut it.process).chain(&mut self.watchdog) {
-            // A rank may have left the group.
-            let _ = process.kill().and_then(|()| process.wait());
+        // A rank may have left the group.
+        let (end, killed_at) =
+            (|it: &mut Child| _ = it.kill().and_then(|()| it.wait()), Instant::now());
+        for rank in &mut self.ranks {
+            match &mut rank.process {
+                Process::Child(child) => end(child),
+                Process::Guest(guest) => guest.finish(killed_at),
+            }
         }
+        self.watchdog.iter_mut().for_each(end);
+        self.world = None;
         let deadline = Instant::now() + OUTPUT_GRACE;
         self.ranks.iter().for_each(|rank| rank.relay.finish(deadline));
     }

@@ -4,13 +4,13 @@ use std::ffi::c_int;
 use std::sync::OnceLock;
 use std::sync::atomic::Ordering::SeqCst;
 
-use saltpan_proto::preload::{MPI_RANK_VARIABLES, MPI_SETTINGS, allocation};
+use saltpan_proto::preload::{MPI_RANK_VARIABLES, MPI_SETTINGS, MPI_WORLD_VARIABLE, allocation};
 
 use super::abi::abi;
 use super::arguments::{Arguments, Part, hull};
 use super::binding::rebind;
 use super::lending::{Loan, lend};
-use super::library::{self, Datatype, Words, is_complete};
+use super::library::{self, Communicator, Datatype, Words, is_complete};
 use super::mirror::Mirror;
 use super::packer::{has_few_good_handles, is_packed_short};
 use super::pending::{self, Key, Operation};
@@ -32,12 +32,31 @@ fn refuse_worlds_of_one() {
     let text = |name| std::env::var(name).ok();
     if text("SALTPAN_RANKS").is_some_and(|it| it != "1")
         && text("SALTPAN_ALLOCATION") == Some(allocation())
+        && !is_one_world()
         && MPI_RANK_VARIABLES.into_iter().all(|it| text(it).is_none())
     {
         warn(
             "`saltpan run` cannot start an MPI program of several ranks, since each would be alone in \
-             its MPI_COMM_WORLD; use `mpiexec -n N saltpan exec -- PROGRAM` or srun, or run \
+             its MPI_COMM_WORLD; add --mpi, or run \
              `mpiexec -n 1 PROGRAM` in each rank if they are meant to be apart",
+        );
+        // SAFETY: it ends the process, without handlers that might call MPI.
+        unsafe { libc::_exit(1) }
+    }
+}
+
+fn is_one_world() -> bool {
+    std::env::var(MPI_WORLD_VARIABLE).is_ok_and(|it| it == allocation())
+}
+
+/// Under another library's launcher, `MPI_Init` makes each rank a world of one, and says nothing.
+fn refuse_another_world() {
+    let world = Communicator(abi().comm_world);
+    let found = [world.rank().map(|it| it.to_string()), world.size().map(|it| it.to_string())];
+    if found != ["SALTPAN_RANK", "SALTPAN_RANKS"].map(|name| std::env::var(name).ok()) {
+        warn(
+            "the ranks of this job are not one MPI_COMM_WORLD; give `saltpan run` the launcher of the \
+             program's own MPI library, as in --mpiexec mpiexec.mpich or --mpiexec 'srun --mpi=pmix'",
         );
         // SAFETY: it ends the process, without handlers that might call MPI.
         unsafe { libc::_exit(1) }
@@ -90,7 +109,12 @@ impl Call {
             }
         }
         rebind();
-        self.forward(arguments)
+        let result = self.forward(arguments);
+        // A session makes no MPI_COMM_WORLD.
+        if result == 0 && is_one_world() && !self.next.name().contains("Session") {
+            refuse_another_world();
+        }
+        result
     }
 
     /// Makes a call of `MPI_Pack`, and adds what MPICH 4.0 leaves out.
