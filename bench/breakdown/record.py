@@ -100,7 +100,8 @@ def pool_counters() -> list[dict[str, Any]]:
 def run_phase(phase: str, options: argparse.Namespace, workload: list[str]) -> dict[str, Any]:
     # The reference works on plain memory, which a node's cap would not hold.
     launcher = [] if phase == "reference" else shlex.split(options.launcher)
-    first = options.node * RANKS_PER_NODE
+    shift = options.nodes // 2 if options.elsewhere and phase == "analyses" else 0
+    first = (options.node + shift) % options.nodes * RANKS_PER_NODE
     size = str(options.nodes * RANKS_PER_NODE)
 
     def start(job: str, rank: int) -> Rank:
@@ -140,6 +141,7 @@ def main() -> None:
     parser.add_argument("--flash", default="/var/tmp", help="a folder on the node's disk")
     parser.add_argument("--launcher", default="", help="such as 'saltpan exec --node 0 --'")
     parser.add_argument("--team", action="store_true", help="meet as a team, with a step a sweep")
+    parser.add_argument("--elsewhere", action="store_true", help="analyse others' slabs")
     parser.add_argument("--hertz", type=float, default=50)
     parser.add_argument(
         "--limit", type=float, default=3600, help="seconds, after which it gives up"
