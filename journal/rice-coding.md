@@ -43,3 +43,10 @@ A group of zeros has no quotients, so constants shrink as before. The search tak
 | Levitus T; S | 2.68; 3.70 | 2.86; 4.04 |
 | Ocean atlas; COADS; OSTIA | 2.13; 2.49; 2.67 | 2.28; 2.64; 2.86 |
 | Model's potential and air temperature; NEMO | 2.82; 1.81; 1.91 | 3.08; 1.96; 2.03 |
+
+| GB/s of one core, to encode and decode, on a busy machine | Packed | Rice coded |
+|---|--:|--:|
+| AVX-512, campaign T at sweep 6 | 8.1 and 19.9 | 5.8 and 12.8 |
+| AVX2, a mix of three sweeps, six runs | 4.6 to 5.0 and 7.7 to 8.1 | 3.2 to 4.5 and 3.8 to 5.0 |
+
+The first AVX2 encoder made only 2.0. Finding the widths of 16 groups before packing any, and a store that no longer waited for a load, took it to about 3. Layers of 32 values at a time, from 8, took it to 4.

@@ -30,17 +30,17 @@ impl Quotients {
         &mut self,
         groups: usize,
         out: &mut [u8],
-        sift: impl Fn([u8; LANES]) -> (u64, [u8; LANES]),
+        sift: impl Fn([u8; LANES], &mut [u8; LANES]) -> u64,
     ) -> Option<usize> {
         let (numbers, mut count, mut end) = (&mut self.numbers[..], groups * GROUP, 0);
         while count > 0 {
             numbers[count..count + LANES].fill(0);
             let (layer, mut left) = (out.get_mut(end..)?, 0);
             for start in (0..count).step_by(LANES) {
-                let (bits, above) = sift(*numbers[start..].first_chunk()?);
+                let bits =
+                    sift(*numbers[start..].first_chunk()?, numbers[left..].first_chunk_mut()?);
                 let place = layer.get_mut(start / 8..(start + LANES) / 8)?;
                 place.copy_from_slice(&bits.to_le_bytes()[..LANES / 8]);
-                *numbers[left..].first_chunk_mut()? = above;
                 left += bits.count_ones() as usize;
             }
             (end, count) = (end + count.div_ceil(8), left);
@@ -54,7 +54,7 @@ impl Quotients {
         &mut self,
         groups: usize,
         encoded: &mut &[u8],
-        spread: impl Fn(u64, [u8; LANES]) -> [u8; LANES],
+        spread: impl Fn(u64, &[u8; LANES]) -> [u8; LANES],
     ) -> Option<&[[u8; GROUP]]> {
         let (all, mut ends) = (*encoded, [0u32; MAX_LAYERS + 1]);
         let (mut count, mut layers) = (groups * GROUP, 0);
@@ -71,8 +71,13 @@ impl Quotients {
         for layer in ends[..=layers].windows(2).rev() {
             let (layer, mut taken) = (&all[layer[0] as usize..layer[1] as usize], 0);
             for (bits, out) in layer.chunks(LANES / 8).zip(numbers.as_chunks_mut().0) {
-                let bits = bits.try_into().map_or_else(|_| padded(bits), u64::from_le_bytes);
-                *out = spread(bits, *above[taken..].first_chunk()?);
+                let mut whole = [0; 8];
+                match bits.len() == LANES / 8 {
+                    true => whole[..LANES / 8].copy_from_slice(bits),
+                    false => whole = padded(bits).to_le_bytes(),
+                }
+                let bits = u64::from_le_bytes(whole);
+                *out = spread(bits, above[taken..].first_chunk()?);
                 taken += bits.count_ones() as usize;
             }
             std::mem::swap(&mut above, &mut numbers);
@@ -93,21 +98,22 @@ fn padded(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
 }
 
-/// A bit for each number that is above zero, and then those numbers side by side, each less one.
+/// Gives a bit for each number that is above zero, and puts those side by side, each less one.
 #[inline(always)]
-pub(crate) fn sift(numbers: [u8; 8]) -> (u64, [u8; 8]) {
+pub(crate) fn sift(numbers: [u8; 8], out: &mut [u8; 8]) -> u64 {
     let (mut bits, mut above) = (0, 0u64);
     for number in numbers.into_iter().rev() {
         bits = bits << 1 | u64::from(number > 0);
         above = if number > 0 { above << 8 | u64::from(number - 1) } else { above };
     }
-    (bits, above.to_le_bytes())
+    *out = above.to_le_bytes();
+    bits
 }
 
 /// Undoes [`sift`].
 #[inline(always)]
-pub(crate) fn spread(bits: u64, above: [u8; 8]) -> [u8; 8] {
-    let mut above = u64::from_le_bytes(above);
+pub(crate) fn spread(bits: u64, above: &[u8; 8]) -> [u8; 8] {
+    let mut above = u64::from_le_bytes(*above);
     std::array::from_fn(|lane| {
         let bit = bits >> lane & 1;
         let number = (above as u8).wrapping_add(1) * bit as u8;

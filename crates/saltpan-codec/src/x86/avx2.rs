@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bitpacking::{BitPacker, BitPacker1x};
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
-use super::{GROUP_BYTES, divide, earlier, next_group, prefetch};
+use super::{BATCH_GROUPS, GROUP_BYTES, divide, earlier, next_group, prefetch};
 use crate::packed::GROUP;
 use crate::rice::{Header, bits_below_top};
 use crate::unary::Quotients;
@@ -24,32 +24,39 @@ pub(super) fn encode<const ALONG: usize, const ACROSS: usize, const RICE: bool>(
 ) -> Option<Header> {
     let mut nonzero_groups = 0;
     let (mut last, mut end) = ([_mm256_setzero_si256(); ALONG], 0);
-    for (number, group) in frame.as_chunks::<GROUP_BYTES>().0.iter().enumerate() {
-        prefetch(group);
-        let predicted = from_rows::<ACROSS>(frame, number * GROUP_BYTES, row_bytes);
-        let mut residues: [__m256i; 4] = pod_read_unaligned(group);
-        let mut any = _mm256_setzero_si256();
-        for (words, predicted) in residues.iter_mut().zip(predicted) {
-            *words = _mm256_sub_epi32(*words, predicted);
-            for last in &mut last {
-                let joint = _mm256_permute2x128_si256::<0x21>(*last, *words);
-                let before = _mm256_alignr_epi8::<12>(*words, joint);
-                (*last, *words) = (*words, _mm256_sub_epi32(*words, before));
+    let mut batch = [([_mm256_setzero_si256(); 4], 0, 0); BATCH_GROUPS];
+    let batches = frame.as_chunks::<GROUP_BYTES>().0.chunks(BATCH_GROUPS);
+    for (first, groups) in (0..).step_by(BATCH_GROUPS).zip(batches) {
+        for (number, group) in groups.iter().enumerate() {
+            prefetch(group);
+            let predicted = from_rows::<ACROSS>(frame, (first + number) * GROUP_BYTES, row_bytes);
+            let mut residues: [__m256i; 4] = pod_read_unaligned(group);
+            let mut any = _mm256_setzero_si256();
+            for (words, predicted) in residues.iter_mut().zip(predicted) {
+                *words = _mm256_sub_epi32(*words, predicted);
+                for last in &mut last {
+                    let joint = _mm256_permute2x128_si256::<0x21>(*last, *words);
+                    let before = _mm256_alignr_epi8::<12>(*words, joint);
+                    (*last, *words) = (*words, _mm256_sub_epi32(*words, before));
+                }
+                *words = _mm256_xor_si256(
+                    _mm256_slli_epi32::<1>(*words),
+                    _mm256_srai_epi32::<31>(*words),
+                );
+                any = _mm256_or_si256(any, *words);
             }
-            *words =
-                _mm256_xor_si256(_mm256_slli_epi32::<1>(*words), _mm256_srai_epi32::<31>(*words));
-            any = _mm256_or_si256(any, *words);
+            let any = cast::<_, [u64; 4]>(any).into_iter().fold(0, |any, two| any | two);
+
+            let width = (u32::BITS - ((any | any >> 32) as u32).leading_zeros()) as usize;
+            batch[number] = (residues, width, width as u8);
         }
-        let any = cast::<_, [u64; 4]>(any).into_iter().fold(0, |any, two| any | two);
-        let mut width = (u32::BITS - ((any | any >> 32) as u32).leading_zeros()) as usize;
-        let (header, body) = out.get_mut(end..)?.split_first_mut()?;
-        *header = width as u8;
-        if RICE && width > 0 {
-            (width, *quotients.get_mut(nonzero_groups)?) = split(&mut residues, width);
-            (*header, nonzero_groups) = (width as u8 + 1, nonzero_groups + 1);
+        for (residues, width, first_byte) in &mut batch[..groups.len()] {
+            if RICE && *width > 0 {
+                (*width, *quotients.get_mut(nonzero_groups)?) = split(residues, *width);
+                (*first_byte, nonzero_groups) = (*width as u8 + 1, nonzero_groups + 1);
+            }
         }
-        pack(residues, width, body.first_chunk_mut()?);
-        end += 1 + 4 * width;
+        end = pack_batch(&batch[..groups.len()], out, end)?;
     }
     Some(Header { nonzero_groups, body_bytes: end })
 }
@@ -84,19 +91,32 @@ static CHOICES: [[[u8; 8]; 2]; 256] = {
     table
 };
 
+/// Shuffles each eight bytes as their byte of `bits` has it in [`CHOICES`], the one way or the other.
 #[target_feature(enable = "avx2")]
 #[inline]
-fn shuffle(bytes: __m128i, order: [u8; 8]) -> [u8; 8] {
-    cast(_mm_cvtsi128_si64(_mm_shuffle_epi8(bytes, _mm_cvtsi64_si128(cast(order)))))
+fn shuffle(bytes: __m256i, bits: u32, way: usize) -> __m256i {
+    let [a, b, c, d] = bits.to_le_bytes().map(|bits| cast(CHOICES[usize::from(bits)][way]));
+    let upper_eights = _mm256_setr_epi64x(0, 0x0808_0808_0808_0808, 0, 0x0808_0808_0808_0808);
+    _mm256_shuffle_epi8(bytes, _mm256_or_si256(_mm256_setr_epi64x(a, b, c, d), upper_eights))
+}
+
+/// Where the chosen ones of each eight bytes start, once they are side by side.
+#[inline(always)]
+fn starts(bits: u32) -> [usize; 4] {
+    [0, 0xff, 0xffff, 0xff_ffff].map(|before| (bits & before).count_ones() as usize)
 }
 
 #[target_feature(enable = "avx2,popcnt")]
 pub(super) fn write_unary(from: &mut Quotients, groups: usize, out: &mut [u8]) -> Option<usize> {
-    from.write::<8>(groups, out, |numbers| {
-        let numbers = _mm_cvtsi64_si128(cast(numbers));
-        let bits = !_mm_movemask_epi8(_mm_cmpeq_epi8(numbers, _mm_setzero_si128())) as u8;
-        let less = _mm_sub_epi8(numbers, _mm_set1_epi8(1));
-        (bits.into(), shuffle(less, CHOICES[usize::from(bits)][0]))
+    from.write::<VECTOR_BYTES>(groups, out, |numbers, above| {
+        let zeros = _mm256_cmpeq_epi8(cast(numbers), _mm256_setzero_si256());
+        let bits = !_mm256_movemask_epi8(zeros) as u32;
+        let less = _mm256_sub_epi8(cast(numbers), _mm256_set1_epi8(1));
+        let eights: [[u8; 8]; 4] = cast(shuffle(less, bits, 0));
+        for (start, eight) in starts(bits).into_iter().zip(eights) {
+            above[start..start + 8].copy_from_slice(&eight);
+        }
+        bits.into()
     })
 }
 
@@ -106,10 +126,27 @@ pub(super) fn read_unary<'a>(
     groups: usize,
     encoded: &mut &[u8],
 ) -> Option<&'a [[u8; GROUP]]> {
-    into.read::<8>(groups, encoded, |bits, above| {
-        let more = _mm_add_epi8(_mm_cvtsi64_si128(cast(above)), _mm_set1_epi8(1));
-        shuffle(more, CHOICES[usize::from(bits as u8)][1])
+    into.read::<VECTOR_BYTES>(groups, encoded, |bits, above| {
+        let [a, b, c, d] = starts(bits as u32).map(|at| pod_read_unaligned(&above[at..at + 8]));
+        let more = _mm256_add_epi8(_mm256_setr_epi64x(a, b, c, d), _mm256_set1_epi8(1));
+        cast(shuffle(more, bits as u32, 1))
     })
+}
+
+/// Writes groups, each with its width and its first byte, from `end` on. Says how far.
+#[target_feature(enable = "avx2")]
+fn pack_batch(
+    batch: &[([__m256i; 4], usize, u8)],
+    out: &mut [u8],
+    mut end: usize,
+) -> Option<usize> {
+    for &(residues, width, first_byte) in batch {
+        let (header, body) = out.get_mut(end..)?.split_first_mut()?;
+        *header = first_byte;
+        pack(residues, width.min(32), body.first_chunk_mut()?);
+        end += 1 + 4 * width;
+    }
+    Some(end)
 }
 
 /// Fills the first `4 * width` bytes, and scribbles on the rest.
@@ -120,6 +157,8 @@ fn pack(residues: [__m256i; 4], width: usize, out: &mut [u8; GROUP_BYTES]) {
     // A shift by 64 clears its lane.
     let (up, down) = (_mm256_setr_epi64x(2 * bits, 64, 2 * bits, 64), 64 - 2 * bits);
     let down = _mm256_setr_epi64x(64, down, 64, down);
+    let middle_byte = if odd_bits > 0 { bits / 2 } else { 0x80 };
+    let to_first_byte = _mm_set_epi64x(-1, !0xff | middle_byte);
     for (number, words) in residues.into_iter().enumerate() {
         let even = _mm256_blend_epi32::<0xaa>(words, _mm256_setzero_si256());
         let odd = _mm256_sllv_epi64(_mm256_srli_epi64::<32>(words), _mm256_set1_epi64x(bits));
@@ -134,9 +173,9 @@ fn pack(residues: [__m256i; 4], width: usize, out: &mut [u8; GROUP_BYTES]) {
         let carried = _mm_srlv_epi64(_mm_slli_si128::<8>(high), _mm_set1_epi64x(64 - odd_bits));
         let high = _mm_or_si128(_mm_sllv_epi64(high, _mm_set1_epi64x(odd_bits)), carried);
         let (start, middle) = (number * width, number * width + width / 2);
-        out[start..start + 16].copy_from_slice(bytes_of(&_mm256_castsi256_si128(fours)));
-        let shared = i32::from(out[middle]) & ((1 << odd_bits) - 1);
-        let high = _mm_or_si128(high, _mm_cvtsi32_si128(shared));
+        let low = _mm256_castsi256_si128(fours);
+        out[start..start + 16].copy_from_slice(bytes_of(&low));
+        let high = _mm_or_si128(high, _mm_shuffle_epi8(low, to_first_byte));
         out[middle..middle + 16].copy_from_slice(bytes_of(&high));
     }
 }

@@ -6,7 +6,7 @@ use std::arch::x86_64::*;
 use bitpacking::{BitPacker, BitPacker1x};
 use bytemuck::{bytes_of, cast, pod_read_unaligned};
 
-use super::{GROUP_BYTES, divide, earlier, next_group, prefetch};
+use super::{BATCH_GROUPS, GROUP_BYTES, divide, earlier, next_group, prefetch};
 use crate::packed::GROUP;
 use crate::rice::{Header, bits_below_top};
 use crate::unary::Quotients;
@@ -14,8 +14,6 @@ use crate::unary::Quotients;
 /// Sixteen words.
 const VECTOR_BYTES: usize = 64;
 const WIDTHS: usize = u32::BITS as usize + 1;
-/// A width takes long to work out, so those of this many groups are found before any is packed.
-const BATCH_GROUPS: usize = 16;
 
 type Group = [__m512i; 2];
 
@@ -88,10 +86,11 @@ fn split(residues: &mut Group, width: usize) -> (usize, [u8; GROUP]) {
 
 #[target_feature(enable = "avx512vbmi,avx512vbmi2,popcnt")]
 pub(super) fn write_unary(from: &mut Quotients, groups: usize, out: &mut [u8]) -> Option<usize> {
-    from.write::<VECTOR_BYTES>(groups, out, |numbers| {
+    from.write::<VECTOR_BYTES>(groups, out, |numbers, above| {
         let bits = _mm512_test_epi8_mask(cast(numbers), cast(numbers));
         let less = _mm512_sub_epi8(cast(numbers), _mm512_set1_epi8(1));
-        (bits, cast(_mm512_maskz_compress_epi8(bits, less)))
+        *above = cast(_mm512_maskz_compress_epi8(bits, less));
+        bits
     })
 }
 
@@ -102,7 +101,7 @@ pub(super) fn read_unary<'a>(
     encoded: &mut &[u8],
 ) -> Option<&'a [[u8; GROUP]]> {
     into.read::<VECTOR_BYTES>(groups, encoded, |bits, above| {
-        cast(_mm512_maskz_expand_epi8(bits, _mm512_add_epi8(cast(above), _mm512_set1_epi8(1))))
+        cast(_mm512_maskz_expand_epi8(bits, _mm512_add_epi8(cast(*above), _mm512_set1_epi8(1))))
     })
 }
 

@@ -15,6 +15,8 @@ use crate::unary::Quotients;
 
 /// The words that share a width.
 const GROUP_BYTES: usize = 4 * GROUP;
+/// A width takes long to work out, so those of this many groups are found before any is packed.
+const BATCH_GROUPS: usize = 16;
 /// The processor's own prefetching stops at each page.
 const PREFETCH_BYTES: usize = 2048;
 
