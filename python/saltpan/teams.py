@@ -160,16 +160,25 @@ class Team:
         self._native.allreduce(copy.reshape(-1).view(np.uint8).data, sent, op)
         return copy.astype(dtype, copy=False)
 
-    def steps(self, count: int) -> Iterator[Step]:
+    def steps(self, count: int, save_every: int | str = 1) -> Iterator[Step]:
         """A loop of `count` steps, from the first that this job has not committed.
 
         A step commits once every rank has asked for the next, or has called `Step.finish`. Leaving
         the loop in any other way aborts the step, and the job then fails. In a notebook or at a
-        prompt, a team of one goes on instead, with the state that it had when the step began.
+        prompt, a team of one goes on instead, with the state that it had at the last save.
+
+        Args:
+            count: The number of steps.
+            save_every: Save only every so many steps, or with a time such as `"60s"`, the first
+                that begins so long after the last save. The last is always saved, and so is one
+                that a drain asks for. The others stay in the nodes' memory, where only this job's
+                later steps see them. A restart goes back to the last saved one.
         """
         if not 0 <= operator.index(count) < 2**64:
             raise ValueError(f"a loop cannot have {count} steps")
-        return self._loop(count, _caller())
+        every = save_every if isinstance(save_every, str) else str(operator.index(save_every))
+        _native.check_save_every(every)
+        return self._loop(count, _caller(), every)
 
     def once(self) -> Iterator[Step]:
         """A loop of one step, for set-up or results. It is skipped once it has been committed."""
@@ -209,7 +218,7 @@ class Team:
     def __repr__(self) -> str:
         return f"<saltpan.Team: rank {self.rank} of {self.size}>"
 
-    def _loop(self, count: int, maker: Maker) -> Iterator[Step]:
+    def _loop(self, count: int, maker: Maker, save_every: str = "1") -> Iterator[Step]:
         is_interactive, at_start = self.size == 1 and hasattr(sys, "ps1"), None
         is_checked = self._native.may_be_restarted() and not is_interactive
         stack = Stack(sys._getframe(), maker) if is_checked else None
@@ -217,7 +226,8 @@ class Team:
             self._variables.read_attributes(stack)
         snapshots.describe()
         read = files.enter_loop() if self._native.may_be_restarted() else files.Stretch({})
-        has_run = self._native.begin_loop(_connection(), count, stack.identity() if stack else 0)
+        place = stack.identity() if stack else 0
+        has_run = self._native.begin_loop(_connection(), count, place, save_every)
         watches_stdin = bool(stack and self._variables and "stdin" not in self._variables.transient)
         is_committed = False
 
@@ -239,9 +249,11 @@ class Team:
             begun = self._native.next_step()
             if stack and self._variables:
                 self._variables.check(stack, is_done=begun is None)
+            passed = None
             while begun:
                 step = Step(self._native, finish, *begun)
-                at_start = self._state.dumps() if is_interactive else None
+                if is_interactive and not passed:
+                    at_start = self._state.dumps()
                 try:
                     self._state.values.is_in_step = True
                     with stdin.withheld(watches_stdin):
@@ -249,9 +261,10 @@ class Team:
                 finally:
                     step._finish, self._state.values.is_in_step = None, False
                     self._hand_over_state()
-                if stack and self._variables and not is_committed:
+                passed = self._native.pass_step()
+                if stack and self._variables and not is_committed and not passed:
                     self._variables.commit(stack, is_last=step.number + 1 == count)
-                begun = self._native.next_step()
+                begun = passed or self._native.next_step()
             is_committed = True
         finally:
             if stack and self._variables and is_committed and self._is_own():
@@ -297,14 +310,21 @@ class Step:
     Attributes:
         number: Its place in its loop, from 0.
         batch: The id of its batch, for other processes that add parts.
+        saves: Whether it is saved when it ends, which is the same on all ranks. See `Team.steps`.
+            `finish` saves it in any case.
     """
 
     def __init__(
-        self, team: _native.Team, finish: Callable[[FrameType], None], number: int, batch: str
+        self,
+        team: _native.Team,
+        finish: Callable[[FrameType], None],
+        number: int,
+        batch: str,
+        saves: bool,
     ) -> None:
         self._team = team
         self._finish: Callable[[FrameType], None] | None = finish
-        self.number, self.batch = number, batch
+        self.number, self.batch, self.saves = number, batch, saves
 
     def transaction(
         self, *ranges: Transaction[Any], timeout: float | None = None

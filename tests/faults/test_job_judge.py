@@ -38,6 +38,14 @@ def test_a_right_record_passes(record: Record) -> None:
     assert Judge(record).found == []
 
 
+def test_a_reader_may_miss_an_unsaved_step_and_must_not_see_it(record: Record) -> None:
+    first, second, _ = (each for each in record.events["began"] if each["job"] == DISTURBED)
+    first["saves"], second["saved"] = False, 0
+    assert [kind for _, kind, _ in Judge(record).found] == ["a reader saw an unsaved step"]
+    record.events["looked"][0]["counts"] = [0]
+    assert Judge(record).found == []
+
+
 @pytest.mark.parametrize(
     ("event", "change", "complaint"),
     [

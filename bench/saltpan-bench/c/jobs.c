@@ -14,6 +14,7 @@ typedef struct {
     int32_t save_every; /* The sweeps in between go to scratch arrays. */
     int32_t batches;    /* If not 0, each sweep is one batch instead of a commit for each rank. */
     int32_t launched;   /* If not 0, `saltpan run` gives the rank and size, and each sweep is a step. */
+    int32_t steps_per_save; /* If not 0, only some of those steps are saved, and all rewrite one field. */
     int32_t rank, size;
     int32_t threads;         /* If not 0, be the whole reference job, with no pool. */
     const char *mpi_library; /* If not NULL, MPI gives the rank and size, and holds the meetings. */
@@ -36,6 +37,7 @@ typedef struct {
 enum { FIELDS = 4, FIRST_SCRATCH = 2 };
 
 static int field_after(const job *j, int sweep) {
+    if (j->launch->steps_per_save) return 0;
     int every = j->launch->save_every;
     bool saved = sweep % every == 0 || sweep == j->launch->problem.stencil_sweeps;
     return saved ? (sweep + every - 1) / every % 2 : FIRST_SCRATCH + sweep % 2;
@@ -158,7 +160,7 @@ static void sweep_in_batches(const job *j, saltpan_array *progress, int next) {
 static void sweep_in_steps(const job *j, saltpan_array *progress) {
     /* A step sees only the arrays that were there when it began. */
     for (int which = 0; which < FIRST_SCRATCH; which++) open_field(j, which);
-    begin_steps(j->launch->problem.stencil_sweeps);
+    begin_steps(j->launch->problem.stencil_sweeps, j->launch->steps_per_save);
     for (int step = next_step(); step >= 0;) {
         int sweep = step + 1;
         double begun = now(), computed = sweep_once(j, progress, sweep, step_batch());

@@ -161,7 +161,11 @@ team *join_launched(const char *job) {
     return &member;
 }
 
-void begin_steps(int count) { must(saltpan_steps(launched, count)); }
+void begin_steps(int count, int steps_per_save) {
+    char save_every[16];
+    snprintf(save_every, sizeof save_every, "%d", steps_per_save ? steps_per_save : 1);
+    must(saltpan_steps_saving(launched, count, save_every));
+}
 
 int next_step(void) {
     int64_t number;

@@ -34,7 +34,7 @@ team *join_through_pool(const char *job, const char *attempt, int rank, int size
 team *join_launched(const char *job);
 /* For that team: enters a loop of steps; commits the open one and gives the next one's number, or -1;
  * and gives the open one's batch. */
-void begin_steps(int count);
+void begin_steps(int count, int steps_per_save);
 int next_step(void);
 const char *step_batch(void);
 

@@ -23,7 +23,7 @@ module saltpan
   public :: saltpan_version, saltpan_id, saltpan_outcome, saltpan_wait_for_change
   public :: saltpan_team_join, saltpan_barrier, saltpan_broadcast, saltpan_allreduce
   public :: saltpan_allgather, saltpan_steps, saltpan_once, saltpan_next_step, saltpan_step_id
-  public :: saltpan_step_log, saltpan_finish, saltpan_set_state, saltpan_get_state
+  public :: saltpan_step_saves, saltpan_step_log, saltpan_finish, saltpan_set_state, saltpan_get_state
   public :: saltpan_begin_repeatable, saltpan_end_repeatable, saltpan_declare_restartable
 
   integer, parameter, public :: saltpan_ok = 0, saltpan_range_lost = 1, saltpan_unavailable = 2, &

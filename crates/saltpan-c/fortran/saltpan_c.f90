@@ -379,6 +379,20 @@ module saltpan_c
       integer(c_size_t), value :: bytes
     end function
 
+    integer(c_int) function c_steps_saving(team, count, save_every) &
+        bind(c, name="saltpan_steps_saving")
+      import
+      type(c_ptr), value :: team
+      integer(c_int64_t), value :: count
+      character(kind=c_char), intent(in) :: save_every(*)
+    end function
+
+    integer(c_int) function c_step_saves(team) &
+        bind(c, name="saltpan_step_saves")
+      import
+      type(c_ptr), value :: team
+    end function
+
     integer(c_int) function c_steps(team, count) &
         bind(c, name="saltpan_steps")
       import

@@ -22,13 +22,35 @@
     call check(c_declare_restartable(team%handle), stat)
   end subroutine
 
-  ! Enters a loop: `do while (saltpan_next_step(team))`.
-  subroutine saltpan_steps(team, count, stat)
+  ! Enters a loop: `do while (saltpan_next_step(team))`. `save_every` is a number of steps, or a
+  ! time such as "60s": see saltpan_steps_saving in saltpan.h.
+  subroutine saltpan_steps(team, count, stat, save_every)
     type(saltpan_team), intent(in) :: team
     integer, intent(in) :: count
     integer, intent(out), optional :: stat
-    call check(c_steps(team%handle, int(count, c_int64_t)), stat)
+    class(*), intent(in), optional :: save_every
+    character(64) :: text
+    text = "1"
+    if (present(save_every)) then
+      select type (save_every)
+      type is (integer(c_int32_t))
+        write (text, "(i0)") save_every
+      type is (integer(c_int64_t))
+        write (text, "(i0)") save_every
+      type is (character(*))
+        text = save_every
+      class default
+        text = "a value of another type"
+      end select
+    end if
+    call check(c_steps_saving(team%handle, int(count, c_int64_t), to_c(text)), stat)
   end subroutine
+
+  ! Whether the open step will be saved when it ends.
+  logical function saltpan_step_saves(team)
+    type(saltpan_team), intent(in) :: team
+    saltpan_step_saves = c_step_saves(team%handle) /= 0
+  end function
 
   subroutine saltpan_once(team, stat)
     type(saltpan_team), intent(in) :: team

@@ -331,6 +331,15 @@ saltpan_status saltpan_declare_restartable(saltpan_team *team);
 saltpan_status saltpan_steps(saltpan_team *team, int64_t count);
 saltpan_status saltpan_once(saltpan_team *team);
 
+/* Like saltpan_steps, but saves only some steps: with "10" every tenth, and with "60s" the first that
+ * begins that long after the last save. The last is always saved, and so is one that a drain asks for.
+ * The others stay in the nodes' memory, where only the job's later steps see them. A restart goes back
+ * to the last saved step. */
+saltpan_status saltpan_steps_saving(saltpan_team *team, int64_t count, const char *save_every);
+
+/* 1 if the open step will be saved when it ends, and else 0. saltpan_finish saves it in any case. */
+int saltpan_step_saves(const saltpan_team *team);
+
 /* Commits the open step, if any, with all ranks' parts and states, and begins the next. `number`
  * counts from 0, and is -1 once the loop is over. A process that exits inside a step fails. */
 saltpan_status saltpan_next_step(saltpan_team *team, int64_t *number);

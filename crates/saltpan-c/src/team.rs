@@ -1,17 +1,20 @@
 //! Teams: collective calls and steps.
 
 use std::ffi::{CString, c_char, c_int};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, PoisonError};
 
 use saltpan_client::Pool;
 use saltpan_proto::{Error, Result};
-use saltpan_team::{self as team, Element, Reduction, Team, Variables};
+use saltpan_team::{self as team, Element, Reduction, SaveEvery, Team, Variables};
 
 use crate::argument::{Out, buffer, give, items, required, text, unsigned};
 use crate::status::{c_string, status};
 
 /// The id of the latest step's batch. A process has one team.
 static BATCH: Mutex<Option<CString>> = Mutex::new(None);
+/// Whether that step saves.
+static SAVES: AtomicBool = AtomicBool::new(false);
 
 /// A program may make its output files before it connects.
 #[used]
@@ -185,11 +188,28 @@ extern "C" fn saltpan_declare_restartable(team: Option<&Team>) -> c_int {
 
 #[unsafe(no_mangle)]
 extern "C" fn saltpan_steps(team: Option<&Team>, count: i64) -> c_int {
-    status(|| {
-        let (team, count) = (required(team, "team")?, unsigned(count, "count")?);
-        team::note_input_files();
-        team.begin_loop(None, count, 0).map(drop)
-    })
+    status(|| begin_loop(team, count, SaveEvery::default()))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn saltpan_steps_saving(
+    team: Option<&Team>,
+    count: i64,
+    save_every: *const c_char,
+) -> c_int {
+    // SAFETY: the header's contract.
+    status(|| begin_loop(team, count, unsafe { text(save_every, "save_every") }?.parse()?))
+}
+
+fn begin_loop(team: Option<&Team>, count: i64, save_every: SaveEvery) -> Result<()> {
+    let (team, count) = (required(team, "team")?, unsigned(count, "count")?);
+    team::note_input_files();
+    team.begin_loop(None, count, 0, save_every).map(drop)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn saltpan_step_saves(_team: Option<&Team>) -> c_int {
+    SAVES.load(Ordering::Relaxed).into()
 }
 
 #[unsafe(no_mangle)]
@@ -207,6 +227,7 @@ extern "C" fn saltpan_next_step(team: Option<&Team>, number: Out<i64>) -> c_int 
         }
         *BATCH.lock().unwrap_or_else(PoisonError::into_inner) =
             step.map(|step| c_string(&step.batch.to_string()));
+        SAVES.store(step.is_some_and(|step| step.saves), Ordering::Relaxed);
         number.write(step.map_or(-1, |step| step.number.cast_signed()));
         Ok(())
     })

@@ -8,6 +8,7 @@ use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
+use saltpan_proto::team::TeamCall;
 use saltpan_proto::{ArrayListing, Reason};
 
 use crate::catalog::apply_umask;
@@ -291,6 +292,18 @@ impl Pool {
     #[doc(hidden)]
     pub fn is_written(&self, array: ArrayId, index: Index) -> Result<bool> {
         unpack!(self.call(Call::Written { array, index })?, Reply::Written(answer) => answer)
+    }
+
+    /// For a process of a job, before a begin that is no part of the open `step`: fails if that would miss
+    /// what unsaved steps have written.
+    pub fn check_saved(
+        &self,
+        step: TxnId,
+        ranges: &[(Declared, Hints)],
+        at: Option<Version>,
+    ) -> Result<()> {
+        let ranges = ranges.iter().map(|(declared, _)| declared.clone()).collect();
+        self.call(Call::Team(TeamCall::CheckSaved { step, ranges, at })).map(drop)
     }
 
     /// Begins a transaction: takes all of its locks at once, and pins one version for all ranges.

@@ -331,7 +331,8 @@ impl Transaction {
     /// fails, it is read alone, and so fails only for its own bytes.
     fn read_with_others(&self, open: &Open, position: usize) -> Option<Vec<u8>> {
         let mut early = lock(&open.read_early);
-        if position >= early.0 {
+        // They would be read at a version, and none has unsaved steps.
+        if position >= early.0 && !self.id.is_unsaved() {
             let is_read = |&(at, _): &(usize, _)| !open.ranges[at].intent.writes();
             let next = (position..).zip(&self.opened[position..]).take_while(is_read);
             let (read, until) = interleaved::read(&open.session.link, self.version, next);

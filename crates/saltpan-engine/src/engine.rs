@@ -30,6 +30,7 @@ use crate::programs::Programs;
 use crate::shards::{PeerHandler, Sources, peer, rereads};
 use crate::slowness::watch::watch;
 use crate::transaction::returning::{self, ReturnedReaders};
+use crate::transaction::unsaved::{self, UnsavedSteps};
 use crate::{
     BeginRequest, Config, Handover, Transaction, Unclaimed, maintenance, status, transaction,
 };
@@ -89,6 +90,8 @@ impl Engine {
         let readers = Arc::<ReturnedReaders>::default();
         let unclaimed = handover.restore(&node, &readers);
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
+        node.network.serve(Service::Unsaved, Arc::new(unsaved::Server(node.clone())));
+        node.host.spawn(node.residents.clone().keep_within_limit());
         node.host.spawn(keep_lease(node.clone()));
         if node.config.avoids_slow_nodes {
             node.host.spawn(watch(node.clone()));
@@ -208,6 +211,9 @@ impl Engine {
         lock_wait: Option<Duration>,
     ) -> Result<Transaction> {
         let leave_queue_at = lock_wait.and_then(|wait| Instant::now().checked_add(wait));
+        if let Some(step) = request.batch.filter(|it| it.is_unsaved()) {
+            return Box::pin(unsaved::begin(&self.0, step, request, leave_queue_at)).await;
+        }
         let locks: Vec<_> = request.ranges.iter().map(|range| range.intent.locks()).collect();
         let reads = request.ranges.iter().any(|range| !range.intent.writes());
         let announced = reads.then(|| returning::announce_reader(&self.0)).flatten();
@@ -243,6 +249,26 @@ impl Engine {
     /// Opens a batch, which is a transaction with no ranges. Its commit publishes its parts.
     pub async fn begin_batch(&self, user: &User, owner: LockOwner) -> Result<Transaction> {
         transaction::begin_batch(&self.0, user, owner).await
+    }
+
+    /// Lets the parts of a user's batch, which was opened at `version`, be steps that are saved together.
+    pub fn open_unsaved_steps(&self, uid: u32, batch: TxnId, version: Version) -> UnsavedSteps {
+        UnsavedSteps::open(&self.0, uid, batch, version)
+    }
+
+    /// Fails if a request, which is no part of the open `step`, would miss what earlier unsaved ones wrote.
+    pub async fn check_saved(&self, step: TxnId, request: BeginRequest) -> Result<()> {
+        unsaved::check_saved(&self.0, step, request).await
+    }
+
+    /// The memory that the writes of unsaved steps take.
+    pub fn unsaved_bytes(&self) -> u64 {
+        self.0.residents.bytes()
+    }
+
+    /// Sets how much that may be. The rest goes to this node's flash.
+    pub fn limit_unsaved_bytes(&self, bytes: u64) {
+        self.0.residents.set_limit(bytes);
     }
 
     /// Room for a temporary: a transaction over `bytes` zeros that goes no further than this
@@ -403,7 +429,12 @@ impl Engine {
     /// The final word on a transaction. Asking refuses one that is still undecided. A read-only
     /// transaction has nothing to refuse, and counts as committed.
     pub async fn outcome(&self, user: &User, txn: TxnId) -> Result<Outcome> {
-        if txn.is_read_only() {
+        if txn.is_unsaved() {
+            return Err(Error::bad_value(format!(
+                "{txn} belongs to a loop with `save_every`, and has no outcome of its own; \
+                 `saltpan job` says which steps are saved"
+            )));
+        } else if txn.is_read_only() {
             return Ok(Outcome::Committed);
         }
         if !user.operator {

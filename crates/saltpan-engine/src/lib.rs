@@ -18,6 +18,7 @@ mod outbox;
 mod programs;
 mod refusals;
 mod registry;
+mod residents;
 mod shards;
 mod slowness;
 mod status;
@@ -32,6 +33,6 @@ pub use programs::Programs;
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Sources, Urgency};
 pub use transaction::{
-    BeginRequest, CachedBlocks, Fetched, Handover, Outline, PinRequest, Plan, Transaction,
-    Unclaimed, WrittenBlock,
+    BeginRequest, CachedBlocks, Fetched, Handover, MemoryWrite, Outline, PinRequest, Plan,
+    Transaction, Unclaimed, UnsavedSteps, WrittenBlock,
 };

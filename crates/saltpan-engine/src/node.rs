@@ -31,6 +31,7 @@ use crate::outbox::Outbox;
 use crate::programs::Programs;
 use crate::refusals::Refusals;
 use crate::registry::Registry;
+use crate::residents::Residents;
 use crate::shards::cache::ShardCache;
 use crate::shards::cache_policy::CachePolicy;
 use crate::shards::flash_shares::FlashShares;
@@ -45,6 +46,7 @@ use crate::throughput::Throughput;
 use crate::transaction::begin_queue::BeginQueue;
 use crate::transaction::map::MapCache;
 use crate::transaction::recent_arrays::RecentArrays;
+use crate::transaction::unsaved::Catalog;
 use crate::waiting::Waiting;
 
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
@@ -78,6 +80,9 @@ pub(crate) struct Node {
     /// The transactions that may share log entries.
     pub cohorts: Registry<CohortKey>,
     pub waiting: Waiting,
+    /// What jobs have written here since their last saves, and how much of that is in memory.
+    pub unsaved: Catalog,
+    pub residents: Arc<Residents>,
     pub recent_arrays: RecentArrays,
     pub maps: Mutex<MapCache>,
     pub series: Arc<SeriesCache>,
@@ -152,6 +157,8 @@ impl Node {
             open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),
+            unsaved: Catalog::default(),
+            residents: Residents::new(&host, config.memory_bytes / 4),
             recent_arrays: RecentArrays::default(),
             maps: Mutex::new(MapCache::new(config.memory_bytes, &control, &host, &series)),
             series,

@@ -45,7 +45,7 @@ impl Gateway {
         let host = engine.host().clone();
         let blocks = Arc::new(BlockCache::new(host.clone(), config.memory_bytes));
         let programs = Arc::new(Programs::new(config.memory_bytes, engine.most_unsent_bytes()));
-        let governor = Governor::start(&config, host.clone(), blocks.clone(), programs.clone())?;
+        let governor = Governor::start(&config, engine.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, &config)?;
         let (unclaimed, saved) = take_over();
         let restart = Restart::new(&engine, unclaimed, &saved);

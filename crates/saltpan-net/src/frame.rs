@@ -10,8 +10,8 @@ pub const HEADER_BYTES: usize = 18;
 /// In the order of their codes on the wire.
 pub const LANES: [Lane; 5] = [Lane::Control, Lane::Urgent, Lane::Read, Lane::Write, Lane::Program];
 /// Likewise.
-pub const SERVICES: [Service; 4] =
-    [Service::Directory, Service::Engine, Service::Cache, Service::Team];
+pub const SERVICES: [Service; 5] =
+    [Service::Directory, Service::Engine, Service::Cache, Service::Team, Service::Unsaved];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

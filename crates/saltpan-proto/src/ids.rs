@@ -115,6 +115,33 @@ impl TxnId {
     /// several transactions, and any of their records may bring it to the directory.
     pub const FIRST_PACK: u64 = 1 << 62;
 
+    /// The steps between a job's saves, and their parts, count from here. The directory knows none of them.
+    pub const FIRST_UNSAVED: u64 = 3 << 62;
+
+    /// What the parts of this batch's `number`th unsaved step give as their batch. Its sequence alone names it.
+    pub fn unsaved_step(self, number: u64) -> Self {
+        let words = [self.node.0.into(), self.incarnation.0, self.sequence, number];
+        Self::of_unsaved_step(words.into_iter().fold(0, mix) | Self::FIRST_UNSAVED)
+    }
+
+    /// The [step](Self::unsaved_step) that has this sequence.
+    pub fn of_unsaved_step(sequence: u64) -> Self {
+        Self { node: NodeId(0), incarnation: Incarnation(0), sequence }
+    }
+
+    /// The name that a program gets for this transaction, if it sees unsaved steps.
+    pub fn as_unsaved(self) -> Self {
+        Self {
+            sequence: self.sequence | Self::FIRST_UNSAVED | u64::from(self.is_read_only()) << 61,
+            ..self
+        }
+    }
+
+    /// Whether this names an unsaved step, or a transaction that sees one. No version has what that sees.
+    pub fn is_unsaved(self) -> bool {
+        self.sequence >= Self::FIRST_UNSAVED
+    }
+
     /// Whether this names a job that places a pack.
     pub fn is_pack(self) -> bool {
         (Self::FIRST_PACK..Self::FIRST_READ_ONLY).contains(&self.sequence)

@@ -78,6 +78,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(team::admit_length_read, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_key_read, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_key_change, module)?)?;
+    module.add_function(wrap_pyfunction!(team::check_save_every, module)?)?;
     module.add_function(wrap_pyfunction!(team::set_pinned, module)?)?;
     module.add_function(wrap_pyfunction!(team::file_events, module)?)?;
     module.add_function(wrap_pyfunction!(team::follow_files, module)?)?;

@@ -25,6 +25,17 @@ fn named<T: DeserializeOwned>(name: &str) -> PyResult<T> {
         .map_err(|error: value::Error| PyValueError::new_err(format!("bad argument: {error}")))
 }
 
+/// The step's number, the id of its batch, and whether it saves.
+fn describe(step: team::Step) -> (u64, String, bool) {
+    (step.number, step.batch.to_string(), step.saves)
+}
+
+/// Fails unless a loop can be given this `save_every`.
+#[pyfunction]
+pub fn check_save_every(py: Python<'_>, text: &str) -> PyResult<()> {
+    finishing(py, || text.parse::<team::SaveEvery>().map(drop))
+}
+
 #[pymethods]
 impl Team {
     #[new]
@@ -88,8 +99,11 @@ impl Team {
         connection: Option<&Connection>,
         count: u64,
         place: u64,
+        save_every: &str,
     ) -> PyResult<bool> {
-        waiting(py, || self.0.begin_loop(connection.map(|it| &it.pool), count, place))
+        waiting(py, || {
+            self.0.begin_loop(connection.map(|it| &it.pool), count, place, save_every.parse()?)
+        })
     }
 
     fn log(&self, py: Python<'_>, text: &str) -> PyResult<()> {
@@ -113,9 +127,12 @@ impl Team {
         finishing(py, || Err(self.0.refuse_restart(problem)))
     }
 
-    /// The step's number, and the id of its batch.
-    fn next_step(&self, py: Python<'_>) -> PyResult<Option<(u64, String)>> {
-        Ok(waiting(py, || self.0.next_step())?.map(|step| (step.number, step.batch.to_string())))
+    fn next_step(&self, py: Python<'_>) -> PyResult<Option<(u64, String, bool)>> {
+        Ok(waiting(py, || self.0.next_step())?.map(describe))
+    }
+
+    fn pass_step(&self, py: Python<'_>) -> PyResult<Option<(u64, String, bool)>> {
+        Ok(waiting(py, || self.0.pass_step())?.map(describe))
     }
 
     fn finish(&self, py: Python<'_>) -> PyResult<()> {

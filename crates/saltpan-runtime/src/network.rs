@@ -21,6 +21,8 @@ pub enum Service {
     Cache,
     /// The collective calls of jobs.
     Team,
+    /// What jobs have written since their last saves.
+    Unsaved,
 }
 
 /// Each lane has its own connection, so that nothing urgent queues behind bulk.

@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 18] = [
+const COUNTERS: [&str; 20] = [
     "command_groups",
     "commits_joint",
     "locks_joint",
@@ -42,6 +42,8 @@ const COUNTERS: [&str; 18] = [
     "repaired_bytes",
     "slow_peers_found",
     "topped_up_bytes",
+    "unsaved_evicted_bytes",
+    "unsaved_fetched_bytes",
 ];
 
 /// What runs on a node once it has started.

@@ -24,6 +24,7 @@ mod run;
 mod scenario;
 mod script;
 mod tally;
+mod unsaved;
 
 pub use batch::run_all;
 pub use report::{Promise, Report, Summary, Violation};
@@ -33,5 +34,5 @@ pub use scenario::{
     FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED,
     FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED,
     FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED,
-    FIRST_SURVIVOR_SEED, FIRST_WIDE_SEED,
+    FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED,
 };

@@ -4,6 +4,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Edit, Error, Revision};
 use saltpan_runtime::fake::{DiskImage, SeededRng, World};
 
@@ -13,7 +14,9 @@ use crate::history::History;
 use crate::nemesis::{Histories, Nemesis};
 use crate::operator::accept_recoveries;
 use crate::scenario::Scenario;
-use crate::{Promise, Report, Violation, arbiter, checker, finale, health, program, tally};
+use crate::{
+    Promise, Report, Violation, arbiter, checker, finale, health, program, tally, unsaved,
+};
 
 /// Runs the simulation of one seed. The same seed and code give the same report.
 pub fn run(seed: u64) -> Report {
@@ -61,7 +64,10 @@ async fn simulate(
         world.spawn(arbiter::run(cluster.0.clone()));
         world.spawn(accept_recoveries(cluster.0.clone()));
         program::survivors::start(&cluster.0);
+        let job = cluster.0.scenario.has_unsaved_steps.then(|| unsaved::Job::start(&cluster.0));
+        let job = OptionFuture::from(job).await.transpose()?;
         Nemesis::new(&cluster.0, first_images).run().await?;
+        OptionFuture::from(job.map(unsaved::Job::finish)).await.transpose()?;
         finale::run(&cluster.0).await
     };
     let ending = ending.await;
@@ -114,7 +120,7 @@ async fn set_up(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<Vec<DiskImage
     Ok(first_images)
 }
 
-async fn create(node: Node, spec: ArraySpec) -> Result<ArrayId, Error> {
+pub async fn create(node: Node, spec: ArraySpec) -> Result<ArrayId, Error> {
     let name = spec.name.clone();
     node.engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o600 }).await?;
     Ok(node.engine.array(&name).await?.id)

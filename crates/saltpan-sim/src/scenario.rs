@@ -48,6 +48,8 @@ pub const FIRST_SURVIVOR_SEED: u64 = 5_000_000;
 pub const FIRST_DIRECTORY_ONLY_SEED: u64 = 10_000_000;
 /// A million seeds from this one have drives that die under running nodes.
 pub const FIRST_DEAD_DRIVE_SEED: u64 = 11_000_000;
+/// A million seeds from this one also have a job that saves only some of its steps.
+pub const FIRST_UNSAVED_SEED: u64 = 12_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -104,6 +106,8 @@ pub struct Scenario {
     pub has_slow_nodes: bool,
     /// Whether some programs outlive their node's process, and return to the next.
     pub has_survivors: bool,
+    /// Whether a job saves only some of its steps, beside a reader and a writer of its array.
+    pub has_unsaved_steps: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -114,6 +118,7 @@ impl Scenario {
         let nodes =
             if rng.percent(8) { 1 + rng.index(4) } else { [5, 5, 6, 7, 7, 8, 8, 9][rng.index(8)] };
         let shard_bytes = [8, 16, 32, 96][rng.index(4)] << 10;
+        let has_unsaved_steps = seed / 1_000_000 == FIRST_UNSAVED_SEED / 1_000_000;
         let drawn = Self {
             nodes,
             directory_only: 0,
@@ -149,8 +154,9 @@ impl Scenario {
             has_slow_nodes: seed / 1_000_000 == FIRST_SLOW_NODE_SEED / 1_000_000,
             has_survivors: (FIRST_SURVIVOR_SEED..FIRST_SURVIVOR_SEED + 1_000_000).contains(&seed)
                 || seed >= 20 * FIRST_SURVIVOR_SEED,
+            has_unsaved_steps,
             episodes: 2 + rng.index(3),
-            ends_in_ruin: rng.percent(10),
+            ends_in_ruin: rng.percent(10) && !has_unsaved_steps,
         };
         if seed < FIRST_LOCAL_LAYOUT_SEED {
             drawn

@@ -9,7 +9,8 @@ use saltpan_sim::{
     FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED,
     FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED,
     FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED,
-    FIRST_SURVIVOR_SEED, FIRST_WIDE_SEED, Promise, Report, Summary, run, run_with,
+    FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report, Summary, run,
+    run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -107,6 +108,22 @@ fn every_promise_holds_when_files_vanish_and_reads_fail() {
     assert_all_pass(&summary);
     let counts = summary.counts();
     for path in ["nodes: flash_files_lost", "nodes: flash_read_errors", "faults: SlowDisk"] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn a_job_sees_its_unsaved_steps_and_nobody_else_does() {
+    let summary = run_all((FIRST_UNSAVED_SEED..).take(24), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in [
+        "nodes: unsaved_evicted_bytes",
+        "nodes: unsaved_fetched_bytes",
+        "unsaved steps: calls failed",
+        "unsaved steps: reads outside",
+        "unsaved steps: saves",
+    ] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }

@@ -1,11 +1,12 @@
 //! A rank's collective calls, cut into rounds that its node can hold.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::team::{
-    Break, Limits, Note, Op, Part, Partial, RoundResult, TeamCall, TeamSpec,
+    Break, Limits, Note, Op, Part, Partial, Pass, RoundResult, TeamCall, TeamSpec,
 };
 
 use saltpan_client::rank::Seat;
@@ -32,6 +33,8 @@ pub(crate) struct Channel {
     limits: Option<Limits>,
     table: Option<Table>,
     next_round: u64,
+    /// A team of one needs its node for unsaved steps. This is its seat for one loop of those.
+    for_unsaved: Option<Box<Self>>,
 }
 
 impl Channel {
@@ -46,6 +49,7 @@ impl Channel {
             limits: None,
             table: None,
             next_round: 0,
+            for_unsaved: None,
         };
         if size > 1 || team.join_timeout_ms.is_none() {
             let given = channel.pool.take();
@@ -69,7 +73,9 @@ impl Channel {
 
     /// One collective call. Gives the parts of its result that are not empty, by rank.
     pub fn exchange(&mut self, op: Op, bytes: &[u8]) -> Result<BTreeMap<u32, Vec<u8>>> {
-        if self.is_alone() {
+        if let (Op::Announce, Some(seated)) = (op, &mut self.for_unsaved) {
+            return seated.exchange(op, bytes);
+        } else if self.is_alone() {
             return Ok([(0, bytes.to_vec())].into());
         }
         // After a call that was cut short, this rank's rounds would be paired with the wrong ones.
@@ -82,6 +88,30 @@ impl Channel {
             return Ok(());
         }
         self.rounds_in_place(op, values).inspect_err(|error| self.leave(Some(error)))
+    }
+
+    /// Says whether the loop that follows has unsaved steps.
+    pub fn expect_unsaved(&mut self, is_expected: bool) -> Result<()> {
+        self.for_unsaved = None;
+        if is_expected && self.is_alone() {
+            let key = format!("alone-{:x}", RandomState::new().hash_one(std::process::id()));
+            let team = TeamSpec { key, size: 1, join_timeout_ms: None };
+            self.for_unsaved = Some(Self::join(Some(&self.pool()?), team, 0)?.into());
+        }
+        Ok(())
+    }
+
+    /// The one round that ends a step between two saves.
+    pub fn pass(&mut self, pass: Pass, own: &[u8]) -> Result<RoundResult> {
+        match &mut self.for_unsaved {
+            Some(seated) => seated.pass(pass, own),
+            None => self.counted_round(Op::Pass(pass), own, false),
+        }
+    }
+
+    /// Waits until this rank's node has staged its unsaved steps.
+    pub fn save(&self) -> Result<()> {
+        self.for_unsaved.as_deref().unwrap_or(self).standing.seat()?.call(&TeamCall::Save).map(drop)
     }
 
     pub fn is_alone(&self) -> bool {
@@ -101,6 +131,7 @@ impl Channel {
 
     /// Breaks the team.
     pub fn leave(&mut self, cause: Option<&Error>) {
+        self.for_unsaved.take().into_iter().for_each(|mut seated| seated.leave(cause));
         if let Standing::Seated(seat) = &self.standing {
             seat.give_up();
             let cause = cause.filter(|it| it.reason == Some(Reason::TeamBroken)).cloned();
@@ -181,7 +212,7 @@ impl Channel {
         }
         let result = ask(Part::OfNode(sum?))?;
         let parts = if gathers { Vec::new() } else { result.parts.clone() };
-        table.publish(number, &RoundResult { parts, ..result });
+        table.publish(number, &RoundResult { parts, news: result.news.clone(), ..result });
         Ok(result)
     }
 }

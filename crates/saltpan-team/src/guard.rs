@@ -48,8 +48,10 @@ fn local() -> MutexGuard<'static, Local> {
     lock(LOCAL.get(|_| true, Mutex::default))
 }
 
+/// That of an unsaved step is its sequence, which names it.
 fn digest(batch: TxnId) -> u64 {
-    BuildHasherDefault::<DefaultHasher>::new().hash_one(batch) | 1
+    let hash = || BuildHasherDefault::<DefaultHasher>::new().hash_one(batch) >> 1 | 1;
+    if batch.is_unsaved() { batch.sequence } else { hash() }
 }
 
 fn is_rank() -> bool {
@@ -351,6 +353,10 @@ fn begin(
             overtaking::note_range_in_step(&range.intent, opened);
         }
         return Ok(txn);
+    }
+    let step = TxnId::of_unsaved_step(open_step());
+    if step.is_unsaved() && !is_exempt() && !options.batch.is_some_and(TxnId::is_unsaved) {
+        pool.check_saved(step, ranges, options.at).map_err(report)?;
     }
     if !writes {
         if options.at.is_none() {

@@ -32,6 +32,7 @@ mod steps;
 mod targets;
 mod trail;
 mod undo;
+mod unsaved;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
 
@@ -57,6 +58,7 @@ pub use self::outputs::take_file_events;
 pub use self::overtaking::note_key_change;
 use self::steps::Steps;
 pub use self::steps::{Step, Variables};
+pub use self::unsaved::SaveEvery;
 use saltpan_client::process::PerProcess;
 use saltpan_client::{Error, Pool, Result, lock};
 
@@ -132,10 +134,16 @@ impl Team {
     /// Enters the program's next loop, of `count` steps. True if the job has been in it before: the
     /// state is then the committed one again. `pool` is for a team of one that had none when it joined.
     /// `place` stands for where in the program the loop is, and must be the same after a restart.
-    pub fn begin_loop(&self, pool: Option<&Pool>, count: u64, place: u64) -> Result<bool> {
+    pub fn begin_loop(
+        &self,
+        pool: Option<&Pool>,
+        count: u64,
+        place: u64,
+        every: SaveEvery,
+    ) -> Result<bool> {
         let (channel, steps) = &mut *self.calls()?;
         channel.offer(pool);
-        steps.begin_loop(channel, count, place)
+        steps.begin_loop(channel, (count, every), place)
     }
 
     /// Adds a line to the job's log, which is committed with the open step.
@@ -161,6 +169,13 @@ impl Team {
     /// The binding has found that this restart would give another answer. Gives the error to raise.
     pub fn refuse_restart(&self, problem: &str) -> Error {
         self.calls().map_or_else(|error| error, |mut calls| calls.1.refuse(problem))
+    }
+
+    /// For a binding that has work to do before a save: ends the open step and gives the next, unless the
+    /// open one must be saved, as after another rank's [`Self::finish`]. Then call [`Self::next_step`].
+    pub fn pass_step(&self) -> Result<Option<Step>> {
+        let (channel, steps) = &mut *self.calls()?;
+        steps.pass(channel, false)
     }
 
     /// Commits the open step, if any, and begins the next. `None` ends the loop.

@@ -217,6 +217,12 @@ pub(crate) fn set_in_step(is_in_step: bool) {
     }
 }
 
+/// An unsaved step ends. Its files are synced at the save, which may come after any step.
+pub(crate) fn check_closed() -> Result<(), String> {
+    let local = &mut *caught_up();
+    local.check_closed(!local.written.is_empty())
+}
+
 /// Takes in the files of a step that is about to commit. Fails with why it must not.
 pub(crate) fn end_step() -> Result<(), String> {
     let local = &mut *caught_up();

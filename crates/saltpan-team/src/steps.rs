@@ -1,7 +1,7 @@
 //! Loops of steps. Between two steps every rank sends rank 0 its vote; rank 0 commits the one batch,
 //! opens the next, and announces that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::io::Write;
 use std::path::PathBuf;
@@ -21,6 +21,7 @@ use crate::record::{Fence, Phase, Record};
 use crate::requeue::Run;
 use crate::trail::Trail;
 use crate::undo::UndoLogs;
+use crate::unsaved::{Interval, SaveEvery};
 use crate::{exit, file_log, guard, lookups, outputs, step_log};
 use saltpan_client::process::WaitLimit;
 use saltpan_client::{
@@ -39,6 +40,8 @@ pub struct Step {
     pub number: u64,
     /// Its transactions are parts of this batch.
     pub batch: TxnId,
+    /// Whether its end is a commit. A later one, or a [`finish`](crate::Team::finish), saves it otherwise.
+    pub saves: bool,
 }
 
 /// What is known of a program's own variables, which a restart gives their first values again.
@@ -56,6 +59,7 @@ pub enum Variables {
     Declared,
 }
 
+const OPEN_PART: &str = "a transaction of this step is still open; end it before the step";
 const UNSEEN: &str = "the job cannot be restarted, because its program has not called \
     `saltpan_declare_restartable`; keep all that one step passes to later code in arrays or in \
     `saltpan_set_state`, and call that before the first loop";
@@ -76,10 +80,12 @@ enum Position {
 struct Vote {
     /// The loop's number and length, and the job's progress. All ranks must agree on these.
     place: (u64, u64, Progress),
+    save_every: SaveEvery,
     finishes: bool,
     may_restart: bool,
     warning: Option<String>,
-    log: String,
+    /// The lines of each step that has some.
+    log: BTreeMap<u64, String>,
     /// With the rank's trail and inputs.
     state: Vec<u8>,
     report: Report,
@@ -101,8 +107,8 @@ pub(crate) struct Steps {
     /// What this rank has yet to have rank 0 say, and what rank 0 has said.
     warning: Option<String>,
     warned: BTreeSet<String>,
-    /// This rank's lines of the open step, and the length of all that are committed.
-    log: String,
+    /// This rank's lines since the last save, by step, and the length of all that are committed.
+    log: BTreeMap<u64, String>,
     log_bytes: u64,
     is_restartable: bool,
     /// With `--restart-every`: how many more steps this attempt may commit.
@@ -115,7 +121,9 @@ pub(crate) struct Steps {
     /// How many loops with steps this process has entered, and the length of the last.
     loops: u64,
     count: u64,
-    /// Rank 0's last.
+    save_every: SaveEvery,
+    interval: Option<Interval>,
+    /// The last.
     verdict: Verdict,
     /// Rank 0 has the open step's.
     batch: Option<Transaction>,
@@ -138,7 +146,7 @@ impl Steps {
             refusal: None,
             warning: None,
             warned: BTreeSet::new(),
-            log: String::new(),
+            log: BTreeMap::new(),
             log_bytes: 0,
             is_restartable: environment::may_restart(),
             steps_left: environment::restart_every(),
@@ -148,6 +156,8 @@ impl Steps {
             position: Position::Outside,
             loops: 0,
             count: 0,
+            save_every: SaveEvery::default(),
+            interval: None,
             verdict: Verdict::default(),
             batch: None,
             watch: Watch::default(),
@@ -279,14 +289,13 @@ impl Steps {
     }
 
     pub fn log(&mut self, text: &str) -> Result<()> {
-        if !matches!(self.position, Position::Open(_)) {
-            return Err(no_step());
-        }
-        if self.log.len() + text.len() >= step_log::MAX_STEP_BYTES {
+        let Position::Open(step) = self.position else { return Err(no_step()) };
+        let log = self.log.entry(step.number).or_default();
+        if log.len() + text.len() >= step_log::MAX_STEP_BYTES {
             let problem = "a rank may log 1 MiB in a step; keep larger things in an array";
             return Err(Error::bad_value(problem));
         }
-        self.log.extend([text, "\n"]);
+        log.extend([text, "\n"]);
         Ok(())
     }
 
@@ -330,7 +339,12 @@ impl Steps {
         Ok(())
     }
 
-    pub fn begin_loop(&mut self, channel: &mut Channel, count: u64, place: u64) -> Result<bool> {
+    pub fn begin_loop(
+        &mut self,
+        channel: &mut Channel,
+        (count, save_every): (u64, SaveEvery),
+        place: u64,
+    ) -> Result<bool> {
         self.refusal.clone().map_or(Ok(()), Err)?;
         match self.position {
             Position::Outside => {}
@@ -339,6 +353,7 @@ impl Steps {
             _ => return Err(Error::bad_value("loops of steps cannot be nested")),
         }
         guard::start_steps()?;
+        self.save_every = save_every;
         if self.loops == 0 && count > 0 {
             self.claim_record(channel)?;
         }
@@ -365,6 +380,7 @@ impl Steps {
                 return Err(self.refuse(&problem));
             }
         }
+        channel.expect_unsaved(!is_over && !save_every.saves(0, count))?;
         self.position = if is_over { Position::Ended } else { Position::Entered };
         Ok(has_run)
     }
@@ -404,7 +420,7 @@ impl Steps {
                 guard::set_step(None);
                 outputs::set_in_step(false);
                 channel.leave(None);
-                self.batch = None;
+                (self.batch, self.interval) = (None, None);
             }
             Position::Abandoned(_) => {}
             // The next loop reports that.
@@ -428,13 +444,52 @@ impl Steps {
         may_go_on
     }
 
-    fn advance(&mut self, channel: &mut Channel, finishes: bool) -> Result<()> {
+    /// Ends the open step and gives the next, unless the open one must be saved.
+    pub fn pass(&mut self, channel: &mut Channel, finishes: bool) -> Result<Option<Step>> {
+        let is_unended = self.interval.as_ref().is_some_and(|it| it.finishes.is_none());
+        let (Position::Open(open), true) = (self.position, is_unended) else { return Ok(None) };
+        if guard::has_open_part() {
+            return Err(Error::bad_value(OPEN_PART));
+        }
+        if self.is_restartable {
+            outputs::check_closed().map_err(|problem| self.refuse_step(channel, &problem))?;
+        }
+        let may_move = self.may_move() && !self.verdict.forbids_restart;
+        let of_loop = (self.save_every, self.count);
+        let passed =
+            self.interval.as_mut().map(|it| it.pass(channel, (open, finishes), of_loop, may_move));
+        let next = passed.transpose().map_err(|error| self.fail_step(channel, error))?.flatten();
+        if let Some(step) = next {
+            self.position = Position::Open(step);
+            guard::set_step(Some(step.batch));
+            exit::set_uncommitted(Some(step.number));
+        }
+        Ok(next)
+    }
+
+    fn fail_step(&mut self, channel: &mut Channel, error: Error) -> Error {
+        let error = guard::explain(error);
+        self.leave_loop(channel);
+        error
+    }
+
+    fn may_move(&self) -> bool {
+        self.is_restartable && self.keeping.has_launcher()
+    }
+
+    fn advance(&mut self, channel: &mut Channel, mut finishes: bool) -> Result<()> {
+        if self.pass(channel, finishes)?.is_some() {
+            return Ok(());
+        }
         self.check_files(channel)?;
+        if let Some(is_last) = self.interval.as_ref().and_then(|it| it.finishes) {
+            channel.save().map_err(|error| self.fail_step(channel, error))?;
+            finishes |= is_last;
+        }
         let vote = codec::encode(&self.vote(finishes)?);
         exit::flush_output();
         let votes = channel.exchange(Op::Gather, &vote)?;
-        let may_move = self.is_restartable && self.keeping.has_launcher();
-        let (pool, must_leave) = (channel.pool()?, channel.is_draining && may_move);
+        let (pool, must_leave) = (channel.pool()?, channel.is_draining && self.may_move());
         // A seat is lost with a node that stays away for longer.
         let wait = channel.seat().map(|_| ABSENCE_LIMIT);
         let decide = || {
@@ -451,9 +506,15 @@ impl Steps {
             (self.progress, self.committed_state) = (verdict.progress, self.state.clone());
             self.entered_state.clear();
         }
-        let step = verdict.batch.map(|batch| Step { number: self.progress.steps, batch });
+        (self.verdict, self.interval) = (verdict, Interval::of(verdict));
+        let number = self.progress.steps;
+        let unsaved = self.interval.as_ref().map(|it| it.step(number, false));
+        let step = unsaved.or(verdict.batch.map(|batch| Step { number, batch, saves: true }));
+        if step.is_none() {
+            channel.expect_unsaved(false)?;
+        }
         self.position = step.map_or(Position::Ended, Position::Open);
-        guard::set_step(verdict.batch);
+        guard::set_step(step.map(|it| it.batch));
         self.keep_undo_log();
         outputs::set_in_step(step.is_some());
         exit::set_uncommitted(step.map(|step| step.number));
@@ -475,11 +536,13 @@ impl Steps {
             Position::Entered if self.is_restartable => outputs::check_outside(),
             _ => Ok(()),
         };
-        checked.map_err(|problem| {
-            self.leave_loop(channel);
-            exit::set_uncommitted(None);
-            self.refuse(&problem)
-        })
+        checked.map_err(|problem| self.refuse_step(channel, &problem))
+    }
+
+    fn refuse_step(&mut self, channel: &mut Channel, problem: &str) -> Error {
+        self.leave_loop(channel);
+        exit::set_uncommitted(None);
+        self.refuse(problem)
     }
 
     fn vote(&mut self, finishes: bool) -> Result<Vote> {
@@ -489,9 +552,7 @@ impl Steps {
         let problem = match self.position {
             Position::Outside => return Err(no_step()),
             Position::Abandoned(step) => exit::abandoned(step),
-            _ if guard::has_open_part() => {
-                "a transaction of this step is still open; end it before the step".into()
-            }
+            _ if guard::has_open_part() => OPEN_PART.into(),
             _ if state.len() > MAX_STATE_BYTES => {
                 "a rank's state may take 1 MiB; keep larger things in an array".into()
             }
@@ -508,6 +569,7 @@ impl Steps {
                 let (opening, log) = (Opening::take(), std::mem::take(&mut self.log));
                 return Ok(Vote {
                     place,
+                    save_every: self.save_every,
                     finishes,
                     may_restart,
                     warning,
@@ -530,6 +592,11 @@ impl Steps {
                 votes[0].place.1, votes[rank].place.1
             )));
         }
+        if let Some(rank) = votes.iter().position(|vote| vote.save_every != votes[0].save_every) {
+            let problem =
+                format!("the team is broken: ranks 0 and {rank} give another `save_every`");
+            return Err(Reason::TeamBroken.error(problem));
+        }
         // The open step is thrown away, as by a crash.
         if self.steps_left == Some(0) && self.batch.take().is_some() {
             return Ok(Verdict { batch: None, is_leaving: true, ..self.verdict });
@@ -540,12 +607,16 @@ impl Steps {
         self.check_looks(votes)?;
         let (mut progress, mut is_over) = (self.progress, false);
         if let Some(batch) = self.batch.take() {
-            (progress.steps, progress.total_steps) = (progress.steps + 1, progress.total_steps + 1);
+            let steps = 1 + self.interval.as_ref().map_or(0, |it| it.passed);
+            (progress.steps, progress.total_steps) =
+                (progress.steps + steps, progress.total_steps + steps);
             is_over = progress.steps >= self.count || votes.iter().any(|vote| vote.finishes);
             if is_over {
                 (progress.loops, progress.steps) = (progress.loops + 1, 0);
             }
-            let log = String::from_iter(votes.iter().map(|vote| vote.log.as_str()));
+            let mut lines = Vec::from_iter(votes.iter().flat_map(|vote| &vote.log));
+            lines.sort_by_key(|&(step, _)| step);
+            let log = String::from_iter(lines.into_iter().map(|(_, text)| text.as_str()));
             if let Some((fence, _)) = self.fence {
                 let target = (fence.record, batch.id());
                 let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
@@ -583,7 +654,16 @@ impl Steps {
         }
         let batch = self.batch.as_ref().map(Transaction::id);
         let is_leaving = !is_over && must_leave;
-        self.verdict = Verdict { progress, count: self.count, batch, is_leaving, forbids_restart };
+        let is_unsaved = !self.save_every.saves(progress.steps, self.count);
+        let unsaved_from = self.batch.as_ref().filter(|_| is_unsaved).map(Transaction::version);
+        self.verdict = Verdict {
+            progress,
+            count: self.count,
+            batch,
+            is_leaving,
+            forbids_restart,
+            unsaved_from,
+        };
         Ok(self.verdict)
     }
 

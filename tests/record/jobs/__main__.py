@@ -1,6 +1,6 @@
 """Record a job under `saltpan run` while nodes fail, and compare it with a calm run, bit for bit.
 
-    python -m tests.record.jobs --seed 1 --seconds 120 [--keep] [--faults ...]
+    python -m tests.record.jobs --seed 1 --seconds 120 [--save-every 4] [--keep] [--faults ...]
     python -m tests.record.jobs --judge DIR
 
 Meanwhile others read the job's arrays with `vindex`, and through mounts. It needs FUSE. The nodes,
@@ -22,6 +22,7 @@ def main() -> int:
     )
     add_options(parser, JobFaults.EPISODES)
     parser.add_argument("--ranks", type=int, default=7)
+    parser.add_argument("--save-every", type=int, default=1, help="the calm run saves every step")
     args = parser.parse_args()
     if args.judge:
         return report(Record(args.judge), {"record": args.judge})

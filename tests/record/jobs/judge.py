@@ -24,7 +24,7 @@ class Judge(Timeline):
         self.ranks = sorted({each["rank"] for each in self.began})
         self.audits = {each["audit"]: each for each in self.events["audit"]}
         # Each is a moment, and a number of steps that were surely committed by then.
-        self.proofs = [(each["t"], each["began"]) for each in self.began]
+        self.proofs = [(each["t"], each.get("saved", each["began"])) for each in self.began]
         self.proofs += [
             (each["opened"], each["counts"][0])
             for each in self.events["looked"]
@@ -94,6 +94,9 @@ class Judge(Timeline):
             self.expect(max(tries.values(), default=0) < 2, [99], "a drain cost a step", drain)
 
     def looks(self) -> None:
+        # The last step saves although its ranks may not have known that.
+        saves = {0, *(each["steps"] - 1 for each in self.audits.values())}
+        saves.update(each["began"] + 1 for each in self.began if each.get("saves", True))
         for look in self.events["looked"]:
             promise, counts = 104 if look["looked"] == "vindex" else 103, look["counts"]
             self.figures[f"{look['looked']} {'failed' if 'error' in look else 'ok'}"] += 1
@@ -102,6 +105,7 @@ class Judge(Timeline):
             if counts:
                 is_one = len(counts) == 1 and counts[0] % 1 == 0
                 self.expect(is_one, [promise, 3], "a reader saw no single step", look)
+                self.expect(counts[0] in saves, [96, 3], "a reader saw an unsaved step", look)
                 is_fresh = counts[0] >= self.committed_by(look["t0"])
                 self.expect(is_fresh, [promise, 2], "a reader saw an old step", look)
                 ready = {
@@ -110,7 +114,7 @@ class Judge(Timeline):
                     if each["offered"] == counts[-1] - 1 and each["t"] < look["opened"]
                 }
                 kind = "a reader saw a step that was still open"
-                self.expect(sorted(ready) == self.ranks, [96, 3], kind, look)
+                self.expect(counts == [0] or sorted(ready) == self.ranks, [96, 3], kind, look)
 
     def failure(self, look: Event, promise: int) -> None:
         is_due = self.excused(look["node"], look["t0"], look["t1"])

@@ -26,7 +26,7 @@ DISTURBED, CALM = "disturbed", "calm"
 Sighting = tuple[NDArray[Any], NDArray[Any]]
 
 
-def rank(dir: Path, name: str, most_steps: int) -> None:
+def rank(dir: Path, name: str, most_steps: int, save_every: int) -> None:
     """A chaotic field, in which one wrong bit spreads, and two arrays that count the steps.
 
     After n steps, `slabs` and `tiles` are both n times `PLACES`. Each step adds to `slabs`, so
@@ -49,8 +49,8 @@ def rank(dir: Path, name: str, most_steps: int) -> None:
         with step.transaction(field.update(slab)) as (y,):
             y += np.random.default_rng(team.rank).random(y.shape)
     team.state["total"] = 0.0
-    for step in team.steps(most_steps):
-        log(began=step.number, **who, t=now())
+    for step in team.steps(most_steps, save_every):
+        log(began=step.number, saves=step.saves, saved=team.state.get("saved", 0), **who, t=now())
         mirror = field.read(np.s_[ROWS - hi : ROWS - lo])
         with step.transaction(mirror, field.write(slab), made.append(1)) as (x, y, row):
             mean = team.allreduce(x.sum(axis=0)) / ROWS
@@ -60,6 +60,8 @@ def rank(dir: Path, name: str, most_steps: int) -> None:
         with step.transaction(slabs.update(slab), tiles.write(tile)) as (a, b):
             a += PLACES[slab]
             b[:] = PLACES[tile] * (step.number + 1)
+        if step.saves:
+            team.state["saved"] = step.number + 1
         team.state["total"] += float(mean[team.rank])
         log(offered=step.number, answer=[*sums, team.state["total"].hex()], **who, t=now())
         if name == DISTURBED:

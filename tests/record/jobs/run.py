@@ -32,7 +32,10 @@ class Job:
 
     roles = ("rank",)
 
-    def __init__(self, cluster: Cluster, ranks: int, stack: contextlib.ExitStack) -> None:
+    def __init__(
+        self, cluster: Cluster, ranks: int, save_every: int, stack: contextlib.ExitStack
+    ) -> None:
+        self.save_every = save_every
         self.cluster, self.ranks, self.stack, self.runs = cluster, ranks, stack, itertools.count()
         self.launchers: dict[int, subprocess.Popen[bytes]] = {}
 
@@ -58,7 +61,14 @@ class Job:
             name,
             "--",
         ]
-        words += [*PROGRAM, "rank", cluster.dir, name, steps]
+        words += [
+            *PROGRAM,
+            "rank",
+            cluster.dir,
+            name,
+            steps,
+            1 if name == CALM else self.save_every,
+        ]
         slurm = {"SLURM_JOB_ID": 1, "SLURM_STEP_ID": next(self.runs)}
         slurm |= {"SLURM_NTASKS": len(cluster.nodes)}
         self.name = name
@@ -96,7 +106,7 @@ class JobFaults(Mishaps):
 
     def steps(self) -> int:
         """How many the ranks know to be committed."""
-        return max((each["began"] for each in Record(self.cluster.dir).events["began"]), default=0)
+        return max((each["saved"] for each in Record(self.cluster.dir).events["began"]), default=0)
 
     def await_step(self) -> None:
         """A job that has ended is carried on by its name. The judge says if it had cause."""
@@ -165,7 +175,7 @@ def record(args: argparse.Namespace, dir: Path) -> None:
     cluster = Cluster(args, dir, log, args.drives, args.set)
     with contextlib.ExitStack() as stack:
         stack.callback(lambda: cluster.kill(*cluster.processes))
-        job = Job(cluster, args.ranks, stack)
+        job = Job(cluster, args.ranks, args.save_every, stack)
         try:
             disturb_and_repeat(args, job, JobFaults(cluster, job, log, args))
         except Trouble as trouble:

@@ -43,6 +43,7 @@ pub struct Settings {
     pub restart_all: bool,
     /// Start the ranks with this mpiexec, and let them meet through MPI instead of the pool.
     #[arg(long, value_name = "PATH", num_args = 0..=1, default_missing_value = "mpiexec")]
+    #[arg(conflicts_with = "steps_per_save")]
     pub mpiexec: Option<PathBuf>,
     /// A setting for every node, as for `saltpan up`. May be repeated.
     #[arg(long, value_name = "KEY=VALUE")]
@@ -74,7 +75,7 @@ impl FromStr for FieldSize {
 
 impl Settings {
     pub fn uses_team(&self) -> bool {
-        self.team || self.drain_one
+        self.team || self.drain_one || self.workload.steps_per_save.is_some()
     }
 
     pub fn rows(&self) -> Result<i64> {

@@ -58,6 +58,12 @@ pub struct Workload {
     /// Publish each sweep of the stencil as one batch, instead of a commit for each rank.
     #[arg(long, conflicts_with = "read_only")]
     pub batches: bool,
+    /// As a team, sweep one field in place, and save only every Nth sweep. Implies --team.
+    #[arg(long = "save-every", value_name = "N", conflicts_with_all = ["read_only", "scratch", "batches"])]
+    #[arg(value_parser = clap::value_parser!(i32).range(1..))]
+    // Off by default, since the campaign saves every sweep. Use it to measure what unsaved steps spare.
+    // See journal/unsaved-steps.md.
+    pub steps_per_save: Option<i32>,
     /// The field's width in water columns. Its size then decides how many rows it has.
     #[arg(long, default_value_t = 512, value_parser = clap::value_parser!(i64).range(1..=65_536))]
     pub columns: i64,
@@ -101,6 +107,7 @@ impl Workload {
         arguments.extend(self.read_only.then(|| "--read-only".into()));
         arguments.extend(self.scratch.then(|| "--scratch".into()));
         arguments.extend(self.batches.then(|| "--batches".into()));
+        arguments.extend(self.steps_per_save.map(|it| format!("--save-every={it}")));
         arguments
     }
 }

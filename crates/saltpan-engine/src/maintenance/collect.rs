@@ -68,7 +68,8 @@ fn recent_rebuild(node: &Node) -> Option<Incarnation> {
     (age_s < node.config.rebuild_hold.as_secs()).then_some(first)
 }
 
-pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
+/// A file that could not be read at the start may have shards that are strays of the last process.
+pub(super) async fn reconcile_for_ever(node: Arc<Node>, is_stray: impl Fn(&ShardKey) -> bool) {
     let (mut unreported, started) = (Vec::new(), node.host.now());
     loop {
         sleep(RECONCILE_EVERY).await;
@@ -92,8 +93,10 @@ pub(super) async fn reconcile_for_ever(node: Arc<Node>) {
         {
             unreported.truncate(unreported.len() - keys.len());
         }
-        node.garbage_candidates
-            .ask_at(node.store.take_recovered().into_iter().map(SeriesKey::of), now);
+        let (strays, recovered): (Vec<_>, Vec<_>) =
+            node.store.take_recovered().into_iter().partition(&is_stray);
+        delete(&node, &strays);
+        node.garbage_candidates.ask_at(recovered.into_iter().map(SeriesKey::of), now);
         for keys in node.garbage_candidates.take_due(now).chunks(BATCH) {
             let freshness = Freshness::AtLeast(node.pins.newest_known());
             let undecided =

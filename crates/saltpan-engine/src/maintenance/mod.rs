@@ -23,11 +23,16 @@ use crate::node::Node;
 
 /// Deletes the last process's temporaries, but for those that it has `handed_over`.
 pub(crate) fn start(node: &Arc<Node>, handed_over: &BTreeSet<ShardKey>) {
-    let is_stray = |key: &ShardKey| key.placed_by.is_read_only() && !handed_over.contains(key);
-    let temporaries = node.store.keys().into_iter().filter(is_stray);
+    let (handed_over, store) = (handed_over.clone(), node.store.clone());
+    let is_stray = move |key: &ShardKey| {
+        key.placed_by.is_read_only()
+            && store.has_inherited(key.name.extent.series())
+            && !handed_over.contains(key)
+    };
+    let temporaries = node.store.keys().into_iter().filter(&is_stray);
     let (node_for_task, temporaries) = (node.clone(), Vec::from_iter(temporaries));
     node.host.spawn(async move { collect::delete(&node_for_task, &temporaries) });
-    node.host.spawn(collect::reconcile_for_ever(node.clone()));
+    node.host.spawn(collect::reconcile_for_ever(node.clone(), is_stray));
     node.host.spawn(collect::audit_for_ever(node.clone()));
     node.host.spawn(handoff::hand_off_while_draining(node.clone()));
     node.host.spawn(salvage::salvage_for_ever(node.clone()));

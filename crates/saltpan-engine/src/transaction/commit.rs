@@ -499,7 +499,7 @@ fn commands(txn: &Transaction, held: &Held) -> Result<Vec<Command>> {
             let commit = record(txn, MAX_COMMIT_PIECES)?;
             vec![Command::Stage(Stage { commit, batch, number: 0, continues_append: false })]
         }
-        Role::Alone => {
+        Role::Alone | Role::Unsaved => {
             let commit = record(txn, config.transaction_pieces())?;
             let pieces: usize = commit
                 .writes

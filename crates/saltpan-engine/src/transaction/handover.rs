@@ -104,6 +104,8 @@ impl Handover {
     /// Describes transactions that take no more calls, each with the name of its first range and its
     /// process. They must not be dropped afterwards, which would free their shards.
     pub(crate) async fn of(node: &Node, all: &[((TxnId, u32), u32, &Transaction)]) -> Self {
+        // Unsaved steps end with this process, so their views fail rather than show other bytes.
+        let all = Vec::from_iter(all.iter().copied().filter(|it| !it.2.sees_unsaved_steps()));
         let is_complete = !node.lease.awaits_programs.load(Ordering::SeqCst);
         let writers = all.iter().map(|&(.., txn)| txn).filter(|txn| {
             txn.job.is_some() || txn.ranges.iter().any(|range| range.intent.writes())
@@ -328,6 +330,7 @@ impl SavedTxn {
                 job: None,
                 inherited_job: None,
                 deferred_lock: None,
+                turn: None.into(),
                 peer: None.into(),
             };
             Unclaimed { name: (name.0, position), uid: user.uid, pid, txn: txn.into() }
@@ -351,6 +354,7 @@ impl SavedRange {
             }
         });
         OpenRange {
+            underlay: None,
             write_set: WriteSet::restored(&opened, written.collect(), has_forgotten).into(),
             opened: opened.into(),
             intent,

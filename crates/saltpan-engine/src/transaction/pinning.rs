@@ -82,6 +82,7 @@ pub(crate) async fn pin(
         job: None,
         inherited_job: None,
         deferred_lock: None,
+        turn: None.into(),
         peer: None.into(),
     };
     Ok((txn, described))

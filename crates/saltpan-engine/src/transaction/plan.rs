@@ -15,6 +15,7 @@ use saltpan_proto::{ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Tile, V
 use super::map_page::{Entry, Page};
 use super::open_extent::OpenExtent;
 use super::pacer::Pacer;
+use super::unsaved::Underlay;
 use super::write_set::Written;
 use super::{ArrayMap, CachedBlocks, Layer, Locator, TilePart};
 use crate::node::Node;
@@ -55,6 +56,8 @@ pub(super) struct Part {
 pub(super) enum Origin {
     Committed(Arc<Location>),
     Own(Arc<OpenExtent>),
+    /// Put together from unsaved steps.
+    Unsaved(Arc<Underlay>),
 }
 
 /// Which bytes a plan stands for. Unlike the plan it keeps no extent alive, so a cache may hold it.
@@ -82,6 +85,7 @@ impl Origin {
         match self {
             Self::Committed(location) => location.id(),
             Self::Own(extent) => extent.id(),
+            Self::Unsaved(underlay) => underlay.id,
         }
     }
 }
@@ -196,6 +200,7 @@ impl Plan {
             _ if part.strided => None,
             Origin::Committed(location) => location.extent().compressed_len,
             Origin::Own(extent) => extent.placed()?.extent.compressed_len,
+            Origin::Unsaved(_) => None,
         };
         let into_frame = self.extent_offset(part, self.packed.start) % FRAME_BYTES;
         let end = self.range.selection.len().min(self.packed.start + FRAME_BYTES - into_frame);
@@ -245,6 +250,10 @@ impl Plan {
             Written::Fill => self.push_unwritten(packed),
             Written::Zeros => {}
         }
+    }
+
+    pub(super) fn push_unsaved(&mut self, packed: Range<u64>, underlay: Arc<Underlay>) {
+        self.push(Part { packed, origin: Origin::Unsaved(underlay), shift: 0, strided: false });
     }
 
     pub(super) fn push_unwritten(&mut self, packed: Range<u64>) {

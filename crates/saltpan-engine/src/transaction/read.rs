@@ -292,6 +292,7 @@ async fn fetch_window(
     let fetched = match &window.part.origin {
         Origin::Committed(location) => fetch(node, location, window.bytes.clone(), route).await,
         Origin::Own(extent) => extent.read(window.bytes.clone(), route).await,
+        Origin::Unsaved(underlay) => underlay.fetch(window.bytes.clone()).await,
     };
     if Bug::ZerosForLost.is_planted() && matches!(fetched, Err(FetchError::Lost(_))) {
         return Ok(Encoded::verbatim(vec![0; window.bytes.clone().count()].into()));

@@ -74,6 +74,11 @@ pub(crate) async fn read_again(
     from: TxnId,
     request: BeginRequest,
 ) -> Result<Transaction> {
+    if from.is_unsaved() {
+        return Err(
+            Reason::NotKept.error("they were a job's unsaved steps, and their node has restarted")
+        );
+    }
     check_same_history(node, from).await?;
     let mut txn = begin(node, request, None, true).await?;
     if txn.job.is_none() {

@@ -54,7 +54,7 @@ async fn refresh_locations(node: &Node, plan: &Plan) {
     let of_tiles = plan.tiles.iter().filter_map(|part| part.location.clone());
     let of_runs = plan.parts.iter().filter_map(|part| match &part.origin {
         Origin::Committed(location) => Some(location.clone()),
-        Origin::Own(_) => None,
+        Origin::Own(_) | Origin::Unsaved(_) => None,
     });
     let locations: Vec<_> = of_tiles.chain(of_runs).collect();
     let refresh_one = |location: Arc<Location>| async move {
@@ -81,5 +81,6 @@ fn extents_of(plan: &Plan) -> impl Iterator<Item = Arc<Extent>> {
     of_tiles.chain(plan.parts.iter().filter_map(|part| match &part.origin {
         Origin::Committed(location) => Some(location.extent()),
         Origin::Own(extent) => extent.placed().map(|placed| placed.extent.into()),
+        Origin::Unsaved(_) => None,
     }))
 }

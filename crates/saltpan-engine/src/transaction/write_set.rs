@@ -191,6 +191,18 @@ impl WriteSet {
         Ok(kept)
     }
 
+    /// Writes runs that lie in an extent already.
+    pub async fn adopt(&self, outgoing: &Outgoing, runs: Vec<(Range<u64>, Written)>) -> Result<()> {
+        let _in_turn = self.streams.lock().await;
+        outgoing.check_writable()?;
+        for (run, written) in runs {
+            self.islands.lock().handle_write(run.clone());
+            self.taken_bytes.fetch_add(run.end - run.start, Ordering::Relaxed);
+            self.written.lock().insert(run, written);
+        }
+        Ok(())
+    }
+
     /// The runs that a write of some bytes is to [rewrite](Self::rewrite), so that extents can be freed,
     /// and so that no more than about `most_backward` lie in the wrong order.
     pub fn runs_to_move(&self, bytes: u64, config: &Config, most_backward: u64) -> Vec<Range<u64>> {

@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use saltpan_engine::Engine;
 use saltpan_memory::{CacheSizer, Usage};
 use saltpan_proto::BLOCK_BYTES;
 use saltpan_runtime::{Buffer, Counter, Host};
@@ -35,6 +36,9 @@ const SHRINK_STEP_SHARE: u64 = 512;
 const KEEP_BUFFERS_PER_GIB: Duration = Duration::from_secs(1);
 const MAX_KEEP_BUFFERS: Duration = Duration::from_secs(30);
 
+/// What unsaved steps leave of a small node's slots.
+const STREAMING_BYTES: u64 = 64 << 20;
+
 /// How often to look whether the cache has made way for a claim, or for other growth.
 const CLAIM_PAUSE: Duration = Duration::from_millis(1);
 /// How often to look what room their jobs leave the programs that have views.
@@ -50,10 +54,11 @@ impl Governor {
     /// Sizes the cache and the allowances, and goes on doing so.
     pub fn start(
         config: &GatewayConfig,
-        host: Host,
+        engine: Engine,
         blocks: Arc<BlockCache>,
         programs: Arc<Programs>,
     ) -> io::Result<Self> {
+        let host = engine.host().clone();
         let mut gauge = Gauge::open(config)?;
         let usage = gauge.measure(host.now(), &blocks, &programs)?;
         let mut control = ControlLoop {
@@ -75,6 +80,7 @@ impl Governor {
             claims: Claims::new(config.memory_bytes, gauge.is_enforced()),
             is_woken: Arc::default(),
             gauge,
+            engine,
             host,
             blocks,
             programs,
@@ -118,7 +124,14 @@ impl Governor {
     }
 }
 
+/// The most that unsaved steps may keep in memory, given the room for the cache and the programs' slots
+/// together, and the cache's part of that. The rest lets their programs stream.
+fn unsaved_limit(slot_bytes: u64, cache_bytes: u64) -> u64 {
+    slot_bytes.saturating_sub(STREAMING_BYTES.max(slot_bytes / 8)).min(cache_bytes)
+}
+
 struct ControlLoop {
+    engine: Engine,
     host: Host,
     gauge: Gauge,
     sizer: CacheSizer,
@@ -170,11 +183,16 @@ impl ControlLoop {
         self.sizer.handle_usage(now, Usage { used_bytes, waiting_bytes, ..usage });
         let overdue_bytes = self.blocks.overdue_bytes();
         let slot_bytes = self.sizer.slot_bytes().saturating_sub(overdue_bytes);
-        self.programs.set_room(slot_bytes.max(self.floor_bytes));
+        let slot_bytes = slot_bytes.max(self.floor_bytes);
+        // Unsaved blocks cannot be evicted, so programs must not count on their slots.
+        self.programs.set_room(slot_bytes.saturating_sub(self.engine.unsaved_bytes()));
         self.programs.set_crowded(self.blocks.policy(|cache, now| cache.is_oversubscribed(now)));
         let left_bytes = self.most_node_bytes.saturating_sub(self.gauge.node_bytes);
         let cache_bytes = self.sizer.cache_bytes().saturating_sub(overdue_bytes);
         let capacity_bytes = cache_bytes.max(self.floor_bytes.min(left_bytes));
+        // Small steps stay in memory however tight that is.
+        let least_bytes = self.memory_bytes / 32;
+        self.engine.limit_unsaved_bytes(unsaved_limit(slot_bytes, capacity_bytes).max(least_bytes));
         let step = SHRINK_STEP_BLOCKS.max(usage.cache_bytes / SHRINK_STEP_SHARE / BLOCK_BYTES);
         let more_to_free = self.blocks.resize(capacity_bytes, step as usize);
         let is_making_way = more_to_free || self.blocks.is_freeing();

@@ -177,7 +177,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::Team(call) => session
             .seat
-            .call(&session.gateway.teams, (user.uid, &session.share), call)
+            .call(&session.gateway.teams, (user, session.pid, &session.share), call)
             .await
             .map(Reply::Team),
         Call::Account => Ok(Reply::Account(session.account.read())),

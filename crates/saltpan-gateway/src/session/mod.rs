@@ -23,6 +23,7 @@ mod small_reads;
 mod state;
 mod tickets;
 mod transaction;
+mod unsaved;
 mod wire;
 mod work;
 mod write_order;

@@ -17,6 +17,7 @@ use super::merging;
 use super::range::OpenRange;
 use super::state::Session;
 use super::transaction::OpenTxn;
+use super::unsaved;
 use super::work::Work;
 use crate::account::Metric;
 
@@ -46,12 +47,20 @@ pub(super) fn store(
         let end = in_slot.iter().map(|place| place.end).max().unwrap_or(0);
         let runs = packed.iter().zip(in_slot).map(|(run, place)| (run.start, slot.bytes(place)));
         let runs: Vec<_> = runs.collect();
+        let mut is_cached = false;
         let written = async {
             // One run that needs no more memory may be compressed while it waits for its turn.
             if runs.len() > 1 || !slot.is_resident(start..end) {
                 turn.come().await;
             }
             let _room = session.make_room_in(&slot, start..end).await?;
+            if let Some((write, bytes)) =
+                unsaved::copy_to_cache(&session, (&shared, range), &runs).await
+            {
+                turn.come().await;
+                is_cached = true;
+                return shared.engine.write_in_memory(write, bytes).await.map(|()| None);
+            }
             shared.write(range, &runs, turn.come()).await
         };
         // The program may be in its end call already.
@@ -69,7 +78,9 @@ pub(super) fn store(
         let bytes = runs.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         session.account.add(Metric::StoredBytes, bytes);
         let reply = shared.stored();
-        keep_written(&session, shared, range, block, (bytes, written)).await;
+        if !is_cached {
+            keep_written(&session, shared, range, block, (bytes, written)).await;
+        }
         Ok(reply)
     };
     Ok(txn.unless_forgotten(work.boxed()))

@@ -12,6 +12,7 @@ mod peers;
 mod rounds;
 mod seat;
 mod team;
+mod unsaved;
 
 use std::collections::HashMap;
 use std::fs::File;

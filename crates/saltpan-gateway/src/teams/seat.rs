@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use saltpan_engine::BeginRequest;
+use saltpan_proto::directory::LockOwner;
 use saltpan_proto::team::{
     Break, MAX_RANKS, MAX_TEXT_BYTES, Op, Part, TeamCall, TeamReply, TeamSpec,
 };
-use saltpan_proto::{Error, Result};
+use saltpan_proto::{Error, Result, User, check_ranges};
 
 use super::board;
 use super::messages::{PostRequest, Request, TeamId};
@@ -57,9 +59,10 @@ impl Seat {
     pub async fn call(
         &self,
         teams: &Teams,
-        (uid, share): (u32, &Arc<UserShare>),
+        (user, pid, share): (&User, u32, &Arc<UserShare>),
         call: TeamCall,
     ) -> Result<TeamReply> {
+        let uid = user.uid;
         match call {
             TeamCall::Join { team, rank } => {
                 if !self.join(teams, checked(uid, team)?, rank, share)? {
@@ -92,6 +95,7 @@ impl Seat {
                     Op::Announce if rank == 0 => Some(MAX_ANNOUNCEMENT_BYTES),
                     Op::Announce | Op::Barrier => None,
                     Op::Broadcast { root } if root != rank => None,
+                    Op::Pass(_) => Some(1),
                     _ => Some(limits.of(op)),
                 };
                 if partial.as_ref().is_some_and(|it| !it.is_within(most_bytes)) {
@@ -104,6 +108,16 @@ impl Seat {
                 let sharers = if op == Op::Gather { 1 } else { team.local_ranks() };
                 kept.bytes = result.parts.iter().map(|(_, it)| it.len()).sum::<usize>() / sharers;
                 Ok(TeamReply::Round(result))
+            }
+            TeamCall::Save => {
+                self.rank(teams)?.0.unsaved.save(user, pid).await.map(|()| TeamReply::Done)
+            }
+            TeamCall::CheckSaved { step, ranges, at } => {
+                check_ranges(ranges.iter())?;
+                let (user, owner) = (user.clone(), LockOwner { pid, thread: 0 });
+                let request =
+                    BeginRequest { user, owner, ranges, at, batch: None, may_defer_lock: false };
+                teams.peers.0.check_saved(step, request).await.map(|()| TeamReply::Done)
             }
             TeamCall::Note(note) => Ok(self.rank(teams)?.0.note(note).map(|()| TeamReply::Done)?),
             TeamCall::Follow { team, exited } => {

@@ -11,9 +11,10 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::team::{
-    ABSENCE_LIMIT, Announcement, Break, Formed, Note, Op, Partial, Report, RoundResult, Verdict,
+    ABSENCE_LIMIT, Announcement, Break, Formed, Note, Op, Partial, Report, RoundResult, StepNews,
+    Verdict,
 };
-use saltpan_proto::{Error, ErrorKind, Incarnation, NodeId, User, codec};
+use saltpan_proto::{Error, ErrorKind, Incarnation, NodeId, TxnId, User, codec};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{SetOnce, watch};
 use tokio::time::{sleep, timeout};
@@ -21,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::messages::{Branch, Entry, Place, Request, Response, TeamId};
 use super::peers::{HOMES, Peers};
 use super::rounds::{Outcome, Rounds, SavedRounds};
+use super::unsaved::Unsaved;
 
 const PING_EVERY: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -56,6 +58,9 @@ struct Notes {
     verdict: Verdict,
     is_invited: bool,
     longest_step: Duration,
+    /// The last batch whose unsaved steps were opened here. They do not outlive that process.
+    #[serde(default)]
+    followed: Option<TxnId>,
     /// When this node or a neighbour was last known to be restarting.
     #[serde(skip)]
     restart_at: Option<Instant>,
@@ -77,6 +82,7 @@ pub(super) struct Team {
     broken: SetOnce<Break>,
     rounds: Mutex<Rounds>,
     notes: Mutex<Notes>,
+    pub unsaved: Unsaved,
     /// Made when the first rank asks for it. The node never touches it. With how many have it.
     table: Mutex<Option<(Arc<File>, usize)>>,
     /// The ranks of this node that have begun their first call.
@@ -110,6 +116,7 @@ impl Team {
             broken: SetOnce::new(),
             rounds: Mutex::default(),
             notes: Notes { heard, ..Notes::default() }.into(),
+            unsaved: Unsaved::default(),
             table: Mutex::default(),
             calling: watch::Sender::default(),
             vacant: Mutex::default(),
@@ -127,6 +134,7 @@ impl Team {
                 ..team
             };
         }
+        team.follow_verdict();
         let team = Arc::new(team);
         tokio::spawn(team.clone().keep_in_touch());
         team
@@ -277,8 +285,10 @@ impl Team {
         partial: Option<Partial>,
         wants_parts: bool,
     ) -> Result<RoundResult, Break> {
+        let mut partial = partial;
+        partial.iter_mut().for_each(|it| it.news = StepNews::default());
         let outcome = self.take(self.form().await?, self.peers.0.node(), number, partial)?;
-        let result = copy(&outcome, wants_parts).await;
+        let result = copy(&outcome, wants_parts, StepNews::for_ranks).await;
         if self.is_at_rest.initialized() {
             // The rank asks the next process, and so begins no transaction with this one.
             std::future::pending::<()>().await;
@@ -295,7 +305,7 @@ impl Team {
         let wants_parts = partial.op != Op::Gather;
         let Ok(place) = timeout(PING_EVERY, self.form()).await else { return Response::Unknown };
         let result = match place.and_then(|it| self.take(it, child, number, Some(partial))) {
-            Ok(outcome) => copy(&outcome, wants_parts).await,
+            Ok(outcome) => copy(&outcome, wants_parts, StepNews::clone).await,
             Err(cause) => Err(cause),
         };
         result.map_or_else(Response::Broken, Response::Result)
@@ -330,6 +340,9 @@ impl Team {
         partial.is_draining |= matches!(state, Some(NodeState::Draining | NodeState::Drained))
             || self.notes.lock().is_invited;
         let (op, from) = (partial.op, self.peers.0.node());
+        if let Op::Pass(pass) = op {
+            partial.news.merge(self.unsaved.end_step(pass, self.is_stopping.initialized()));
+        }
         let result = match parent {
             None => Ok(partial.into_result()),
             Some(Branch { node, nonce: to }) => {
@@ -344,12 +357,26 @@ impl Team {
         {
             self.hear(announcement);
         }
+        if let (Op::Pass(pass), Ok(result)) = (op, &result) {
+            self.unsaved.begin_step(pass, result);
+        }
         let rounds = self.rounds.lock();
         if !self.is_at_rest.initialized() {
             if op == Op::Announce && self.is_stopping.initialized() {
                 self.come_to_rest(&rounds);
+            } else if op == Op::Announce && !self.broken.initialized() {
+                self.follow_verdict();
             }
             let _ = outcome.set(result);
+        }
+    }
+
+    /// A node that comes to rest leaves this to its next process, since other nodes' claims would be lost.
+    fn follow_verdict(&self) {
+        let mut notes = self.notes.lock();
+        let verdict = notes.verdict;
+        if std::mem::replace(&mut notes.followed, verdict.batch) != verdict.batch {
+            self.unsaved.follow(&self.peers.0, self.id.uid, verdict);
         }
     }
 
@@ -408,6 +435,7 @@ impl Team {
         if !self.is_at_rest.initialized() && self.broken.set(cause.clone()).is_ok() {
             rounds.fail(&cause);
             drop(rounds);
+            self.unsaved.close();
             self.refuse_batch();
         }
         self.broken.get().cloned().unwrap_or(cause)
@@ -544,8 +572,12 @@ impl Team {
     }
 }
 
-async fn copy(outcome: &Outcome, wants_parts: bool) -> Result<RoundResult, Break> {
+async fn copy(
+    outcome: &Outcome,
+    wants_parts: bool,
+    news: fn(&StepNews) -> StepNews,
+) -> Result<RoundResult, Break> {
     let result = outcome.wait().await.as_ref().map_err(Break::clone)?;
     let parts = if wants_parts { result.parts.clone() } else { Vec::new() };
-    Ok(RoundResult { parts, ..*result })
+    Ok(RoundResult { parts, news: news(&result.news), ..*result })
 }

@@ -6,6 +6,7 @@
 
 mod partial;
 mod reduce;
+mod unsaved;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,7 +15,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::partial::Partial;
-use crate::{Error, NodeId, Reason, Result, TxnId};
+pub use self::unsaved::{Pass, StepNews};
+use crate::{Declared, Error, NodeId, Reason, Result, TxnId, Version};
 
 /// The most ranks in a team.
 pub const MAX_RANKS: u32 = 1 << 16;
@@ -76,6 +78,11 @@ pub enum TeamCall {
     /// For a launcher whose node has no ranks: has a team stop after its present step, so that it can be
     /// spread again. `node` is one of the team's. Answers `Done`.
     Invite { team: TeamSpec, node: NodeId },
+    /// Has the node stage what it has of the team's unsaved steps, once the last has ended. Answers `Done`.
+    Save,
+    /// For any process of a job, before a begin that is no part of its open `step`. Answers `Done`, unless
+    /// unsaved steps have written any of the ranges.
+    CheckSaved { step: TxnId, ranges: Vec<Declared>, at: Option<Version> },
 }
 
 /// What a rank brings to its node for a round.
@@ -156,6 +163,8 @@ pub enum Op {
     Gather,
     /// Rank 0 broadcasts a `Result<Verdict>`, in one round. The nodes take note of it.
     Announce,
+    /// Ends a step between two saves.
+    Pass(Pass),
 }
 
 impl std::fmt::Display for Op {
@@ -167,7 +176,7 @@ impl std::fmt::Display for Op {
                 &format!("allreduce ({reduction:?} of {count} {element:?})").to_lowercase(),
             ),
             Self::Allgather => f.write_str("allgather"),
-            Self::Gather | Self::Announce => f.write_str("the next step"),
+            Self::Gather | Self::Announce | Self::Pass(_) => f.write_str("the next step"),
         }
     }
 }
@@ -250,6 +259,8 @@ pub struct RoundResult {
     pub has_more: bool,
     /// Some rank's node is being drained, or another node has [invited](TeamCall::Invite) the team.
     pub is_draining: bool,
+    #[serde(default)]
+    pub news: StepNews,
 }
 
 /// How far a job has come.
@@ -276,6 +287,9 @@ pub struct Verdict {
     pub is_leaving: bool,
     /// The job has warned that a restart from here would be refused, so none is made.
     pub forbids_restart: bool,
+    /// The batch's version, if the step that begins is not to be saved.
+    #[serde(default)]
+    pub unsaved_from: Option<Version>,
 }
 
 /// What a node knows of a team.

@@ -10,7 +10,7 @@ use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
 use super::reduce::combine;
-use super::{Break, MAX_RANKS, Op, RoundResult};
+use super::{Break, MAX_RANKS, Op, RoundResult, StepNews};
 
 /// The parts of some ranks, combined as far as they can be.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +20,14 @@ pub struct Partial {
     parts: BTreeMap<u32, (u32, Bytes)>,
     has_more: bool,
     pub is_draining: bool,
+    #[serde(default)]
+    pub news: StepNews,
 }
 
 impl Partial {
     pub fn of_rank(rank: u32, op: Op, bytes: Bytes, has_more: bool) -> Self {
         let parts = BTreeMap::from_iter((!bytes.is_empty()).then_some((rank, (0, bytes))));
-        Self { op, parts, has_more, is_draining: false }
+        Self { op, parts, has_more, is_draining: false, news: StepNews::default() }
     }
 
     /// Whether each part is well formed and within its first rank's limit, which is `None` for a rank
@@ -47,6 +49,7 @@ impl Partial {
         }
         self.has_more |= other.has_more;
         self.is_draining |= other.is_draining;
+        self.news.merge(other.news);
         for (first, (level, bytes)) in other.parts {
             self.insert(first, level, bytes, size);
         }
@@ -78,7 +81,12 @@ impl Partial {
     /// For when every rank has given its part.
     pub fn into_result(self) -> RoundResult {
         let parts = self.parts.into_iter().map(|(rank, (_, bytes))| (rank, bytes)).collect();
-        RoundResult { parts, has_more: self.has_more, is_draining: self.is_draining }
+        RoundResult {
+            parts,
+            has_more: self.has_more,
+            is_draining: self.is_draining,
+            news: self.news,
+        }
     }
 }
 

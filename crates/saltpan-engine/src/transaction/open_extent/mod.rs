@@ -6,6 +6,7 @@
 mod filling;
 mod held;
 mod placing;
+mod resident;
 mod stranding;
 mod top_up;
 

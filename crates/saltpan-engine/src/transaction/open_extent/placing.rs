@@ -144,7 +144,9 @@ impl OpenExtent {
             }
             _ => full(),
         })?;
-        node.store_shard(key, bytes, Durability::Unsynced).await.map_err(|error| match error {
+        let stored = node.store_shard(key, bytes, Durability::Unsynced).await;
+        // A put that fails may leave its shard, and the directory collects no temporary.
+        stored.inspect_err(|_| node.delete_shard(key)).map_err(|error| match error {
             StoreError::Full => full(),
             error => Error::unavailable(format!("a temporary could not spill to flash: {error}")),
         })?;

@@ -1,0 +1,160 @@
+//! A job's steps between two saves. See journal/unsaved-steps.md.
+//!
+//! Those steps are an *interval*, and one batch. So outsiders see all of them or none, the batch holds their
+//! locks, and a loss of anything fails it. Until the save, what a `part` writes stays on its node as a `layer`.
+//! Between two steps the nodes tell each other which layers they have made. A range then reads through an
+//! `underlay`: the layers that meet it, over the batch's version.
+//!
+//! A node takes a range's lock from the directory once, and then has a *claim* to it, by which its later parts
+//! begin and end with no log entry. A node that wants some of those bytes finds the claim at the batch's node,
+//! and has it given up (`interval`, `peers`). `saving` stages the layers that are left.
+
+mod in_memory;
+mod interval;
+mod layer;
+mod part;
+mod peers;
+mod region;
+mod saving;
+mod underlay;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use saltpan_proto::{Declared, Error, Intent, Reason, Result, TxnId, User, Version, codec};
+
+pub use self::in_memory::MemoryWrite;
+pub(super) use self::in_memory::joined;
+use self::interval::{Interval, no_step};
+use self::layer::{Known, LayerInfo};
+pub(crate) use self::part::begin;
+pub(super) use self::part::{Turn, commit};
+use self::peers::Peers;
+pub(crate) use self::peers::{Catalog, Server};
+pub(super) use self::underlay::Underlay;
+use super::BeginRequest;
+use crate::node::Node;
+
+/// One node's part in the steps of a batch. Dropping it discards their writes.
+///
+/// Every node with a part of those steps has one. The parts of step `n` name
+/// [`batch.unsaved_step(n)`](TxnId::unsaved_step) as their batch. After each step every node calls
+/// [`Self::end_step`], and then [`Self::begin_step`] with what all have given. After the last, every node
+/// calls [`Self::save`], and then the batch may be committed.
+pub struct UnsavedSteps(Arc<Interval>);
+
+impl Drop for UnsavedSteps {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+impl UnsavedSteps {
+    pub(crate) fn open(node: &Arc<Node>, uid: u32, batch: TxnId, version: Version) -> Self {
+        let (peers, (state, turns, saved)) = (Peers::new(node.clone(), uid), Default::default());
+        let interval = Arc::new(Interval { peers, batch, version, state, turns, saved });
+        node.unsaved.add_interval(&interval);
+        Self(interval)
+    }
+
+    /// Discards the writes, and fails all calls from now on.
+    pub fn close(&self) {
+        self.0.peers.close();
+        let _dropped = std::mem::take(&mut *self.0.state.lock());
+        self.0.turns.notify_waiters();
+    }
+
+    /// Whether so many ranges have been written that the next step should save.
+    pub fn is_crowded(&self) -> bool {
+        self.0.is_crowded(&self.0.state.lock())
+    }
+
+    /// Takes no more parts of this step, and describes what they have written here.
+    pub fn end_step(&self, step: u64) -> Result<Bytes> {
+        let mut state = self.0.state.lock();
+        // It may be repeated.
+        state.is_sealed = false;
+        let checked = self.0.check_open(&state, step);
+        state.is_sealed = true;
+        checked?;
+        if !state.open.is_empty() {
+            return Err(Error::refused(
+                "a part of the step is still open; wait for it before the step ends",
+            ));
+        }
+        let layers = Vec::from_iter(state.present.own().map(|it| &*it.info));
+        Ok(if layers.is_empty() { Bytes::new() } else { codec::encode(&layers) })
+    }
+
+    /// Goes on to the next step, given what every node has said of the last. If the new one `saves`, its
+    /// parts are staged as they are written.
+    pub fn begin_step<'a>(&self, said: impl Iterator<Item = &'a Bytes>, saves: bool) -> Result<()> {
+        let said = said.filter(|it| !it.is_empty()).map(|it| codec::decode::<Vec<LayerInfo>>(it));
+        let mut layers = said.collect::<Result<Vec<_>>>()?.concat();
+        layers.sort_by_key(|it| it.order);
+        let mut state = self.0.state.lock();
+        if !state.is_sealed {
+            return Err(no_step());
+        }
+        let present = std::mem::take(&mut state.present);
+        let mut own =
+            std::collections::BTreeMap::from_iter(present.own().map(|it| (it.info.id, it.clone())));
+        for info in layers {
+            state.clock = state.clock.max(info.order);
+            let layer =
+                own.remove(&info.id).unwrap_or_else(|| Known { info: info.into(), own: None });
+            state.past.push(layer, |_| true);
+        }
+        (state.step, state.is_sealed, state.is_saving) = (state.step + 1, false, saves);
+        Ok(())
+    }
+
+    /// Stages all that this node has of the steps that have ended, once. `pid` is the calling rank's.
+    pub async fn save(&self, user: &User, pid: u32) -> Result<()> {
+        let save = async || {
+            let step = self.0.state.lock().step;
+            self.end_step(step)?;
+            saving::save(&self.0, user, pid).await?;
+            // Closing it meanwhile may have taken layers away.
+            self.0.peers.is_open().then_some(()).ok_or_else(no_step)
+        };
+        self.0.saved.get_or_init(save).await.clone()
+    }
+}
+
+pub(crate) async fn check_saved(
+    node: &Arc<Node>,
+    step: TxnId,
+    request: BeginRequest,
+) -> Result<()> {
+    // A snapshot from before the last save is meant to show older bytes.
+    let is_stale = |it: &Arc<Interval>| request.at.is_none_or(|at| at >= it.version);
+    let interval = node.unsaved.find(request.user.uid, |it| it.step_named(step).is_some());
+    let Some(interval) = interval.filter(is_stale) else { return Ok(()) };
+    let as_read = |Declared { array, intent }| match intent {
+        Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
+            let has_layers = interval.state.lock().past.has_array(array);
+            has_layers.then_some(Declared { array, intent: Intent::Read(index) })
+        }
+        Intent::Append(_) => None,
+    };
+    let ranges = Vec::from_iter(request.ranges.into_iter().filter_map(as_read));
+    if ranges.is_empty() {
+        return Ok(());
+    }
+    let reader = super::begin(node, BeginRequest { ranges, ..request }, None, false).await?;
+    for range in &reader.ranges {
+        let region = part::region_of_range(&range.intent, &range.opened)?;
+        if region.is_some_and(|it| interval.state.lock().past.meeting(&it).next().is_some()) {
+            return Err(unsaved(&range.opened.array.spec.name));
+        }
+    }
+    Ok(())
+}
+
+fn unsaved(name: &str) -> Error {
+    Reason::NotRepeatable.error(format!(
+        "steps that are not saved yet have written this range of {name:?}, and only a step's own \
+         transactions see that; use `step.transaction`, or wait until the loop has ended"
+    ))
+}

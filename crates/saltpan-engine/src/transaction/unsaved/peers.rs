@@ -1,0 +1,297 @@
+//! What the nodes of a job ask each other between two saves, and both sides of those calls.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
+use saltpan_consensus::on_behalf_of;
+use saltpan_proto::{BLOCK_BYTES, Error, NodeId, Result, Selection, TxnId};
+use saltpan_runtime::{Handler, Lane, Message, Service};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::interval::Interval;
+use super::layer::{Known, Layer, LayerInfo};
+use super::region::Region;
+use crate::calls::{Backoff, KEEP_TRYING_FOR, SMALL_BYTES, unpack};
+use crate::node::Node;
+
+/// A hold is renewed this often, and ends if it has not been for so long.
+const RENEW_EVERY: Duration = Duration::from_secs(5);
+const HOLD_FOR: Duration = Duration::from_secs(60);
+/// For how long a view that has outlived its interval tries to reach a layer.
+const LATE_READ_WITHIN: Duration = Duration::from_secs(8);
+/// Each node hears of a new interval by itself, so a call may come a little sooner.
+const SHORT_PAUSE: Duration = Duration::from_millis(1);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Request {
+    /// To the batch's node: the caller is about to write these. Answered by `Rivals`.
+    Claim { batch: TxnId, caller: NodeId, regions: Vec<Region> },
+    /// Gives up the claims that meet these, once no part has them open. Answered by `Layers`.
+    Yield { batch: TxnId, step: u64, regions: Vec<Region>, wait: Option<Duration> },
+    /// Keeps these layers for a reader, or renews that. With none, it ends the hold. Answered by `Done`.
+    Hold { hold: u64, layers: Vec<u64> },
+    /// Answered by `Runs`, whose bytes are the body.
+    Read { layer: u64, selection: Selection, packed: Range<u64> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Reply {
+    /// The other nodes that have claimed any of those bytes.
+    Rivals(BTreeSet<NodeId>),
+    /// Those of that step which meet the regions.
+    Layers(Vec<LayerInfo>),
+    Done,
+    Runs(Vec<Range<u64>>),
+    /// The node does not have the interval, or not yet.
+    NoInterval,
+}
+
+/// This node's intervals and layers, as other nodes and its own programs find them.
+#[derive(Default)]
+pub(crate) struct Catalog(Mutex<Entries>);
+
+#[derive(Default)]
+struct Entries {
+    intervals: Vec<Weak<Interval>>,
+    /// With their users.
+    layers: BTreeMap<u64, (u32, Weak<Layer>)>,
+    /// The dead entries of `layers` are weeded out when it has this many.
+    weed_at: usize,
+    holds: BTreeMap<u64, (Instant, Vec<Arc<Layer>>)>,
+    is_expiring_holds: bool,
+}
+
+impl Catalog {
+    pub(super) fn add_interval(&self, interval: &Arc<Interval>) {
+        let intervals = &mut self.0.lock().intervals;
+        intervals.retain(|it| it.strong_count() > 0);
+        intervals.push(Arc::downgrade(interval));
+    }
+
+    pub(super) fn find(
+        &self,
+        uid: u32,
+        is_it: impl Fn(&Interval) -> bool,
+    ) -> Option<Arc<Interval>> {
+        let all = Vec::from_iter(self.0.lock().intervals.iter().filter_map(Weak::upgrade));
+        all.into_iter().find(|it| it.peers.uid == uid && it.peers.is_open() && is_it(it))
+    }
+
+    pub(super) fn add_layer(&self, id: u64, uid: u32, layer: &Arc<Layer>) {
+        let mut entries = self.0.lock();
+        if entries.layers.len() >= entries.weed_at {
+            entries.layers.retain(|_, (_, layer)| layer.strong_count() > 0);
+            entries.weed_at = 64 + 2 * entries.layers.len();
+        }
+        entries.layers.insert(id, (uid, Arc::downgrade(layer)));
+    }
+
+    fn layer(&self, uid: u32, id: u64) -> Option<Arc<Layer>> {
+        self.0.lock().layers.get(&id).filter(|it| it.0 == uid)?.1.upgrade()
+    }
+}
+
+/// How one interval on this node calls the others.
+#[derive(Clone)]
+pub(super) struct Peers {
+    pub node: Arc<Node>,
+    pub uid: u32,
+    is_open: Arc<AtomicBool>,
+}
+
+impl Peers {
+    pub fn new(node: Arc<Node>, uid: u32) -> Self {
+        Self { node, uid, is_open: Arc::new(true.into()) }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Ordering::SeqCst)
+    }
+
+    pub fn close(&self) {
+        self.is_open.store(false, Ordering::SeqCst);
+    }
+
+    /// Tries for as long as the job goes on, which it does not if the node is lost.
+    pub async fn call(&self, to: NodeId, lane: Lane, request: &Request) -> Result<(Reply, Bytes)> {
+        let patience = if self.is_open() { Duration::ZERO } else { LATE_READ_WITHIN };
+        let (mut failed_at, mut backoff) = (None, Backoff::new());
+        for attempt in 0.. {
+            let answer = self.call_once(to, lane, request).await;
+            let is_early = matches!(answer, Some(Ok((Reply::NoInterval, _))));
+            if let Some(answer) = answer.filter(|_| !is_early) {
+                return answer;
+            }
+            let limit = if self.is_open() { KEEP_TRYING_FOR } else { patience };
+            if failed_at.get_or_insert_with(Instant::now).elapsed() >= limit {
+                break;
+            }
+            if is_early && attempt < 20 { sleep(SHORT_PAUSE).await } else { backoff.wait().await }
+        }
+        Err(Error::unavailable(format!(
+            "node {to}, which has some of the job's unsaved steps, does not answer"
+        )))
+    }
+
+    async fn call_once(
+        &self,
+        to: NodeId,
+        lane: Lane,
+        request: &Request,
+    ) -> Option<Result<(Reply, Bytes)>> {
+        let (address, request) =
+            (self.node.roster.address(to)?, Message::new(&(to, self.uid, request)));
+        let call = self.node.network.call(&address, lane, Service::Unsaved, request);
+        let answer = on_behalf_of(self.uid, call).await.ok()?;
+        Some(answer.decode::<Result<Reply>>().ok()?.map(|reply| (reply, answer.body)))
+    }
+
+    /// Has the other nodes keep those of the `layers` that are theirs, for as long as the result lives.
+    pub async fn hold(&self, layers: impl Iterator<Item = &Known>) -> Result<Arc<[Hold]>> {
+        let mut by_node = BTreeMap::<_, BTreeSet<_>>::new();
+        for Known { info, .. } in layers.filter(|it| it.own.is_none()) {
+            by_node.entry(info.node).or_default().insert(info.id);
+        }
+        let holds = by_node.into_iter().map(|(to, ids)| self.hold_at(to, Vec::from_iter(ids)));
+        Ok(try_join_all(Vec::from_iter(holds)).await?.into())
+    }
+
+    async fn hold_at(&self, to: NodeId, layers: Vec<u64>) -> Result<Hold> {
+        let (hold, peers) = (self.node.host.random(), self.clone());
+        let (request, (_alive, mut dropped)) =
+            (Arc::new(Request::Hold { hold, layers }), oneshot::channel());
+        let renewal = request.clone();
+        self.node.host.spawn(async move {
+            while timeout(RENEW_EVERY, &mut dropped).await.is_err() {
+                peers.call_once(to, Lane::Urgent, &renewal).await;
+            }
+            peers.call_once(to, Lane::Urgent, &Request::Hold { hold, layers: Vec::new() }).await;
+        });
+        self.call(to, Lane::Urgent, &request).await.map(|_| Hold { _alive })
+    }
+}
+
+/// Keeps some layers on another node until it is dropped.
+pub(super) struct Hold {
+    _alive: oneshot::Sender<()>,
+}
+
+/// What a layer on another node has of some packed offsets.
+pub(super) struct Patch {
+    runs: Vec<Range<u64>>,
+    bytes: Bytes,
+}
+
+impl Patch {
+    pub fn each(self, take: &mut impl FnMut(u64, &[u8])) {
+        let mut rest = &self.bytes[..];
+        for run in self.runs {
+            let bytes = rest.split_off(..(run.end - run.start) as usize);
+            bytes.into_iter().for_each(|bytes| take(run.start, bytes));
+        }
+    }
+}
+
+pub(super) async fn read(
+    peers: &Peers,
+    layer: &LayerInfo,
+    (selection, packed): (&Selection, Range<u64>),
+) -> Result<Patch> {
+    let lane = if packed.end - packed.start <= SMALL_BYTES { Lane::Urgent } else { Lane::Read };
+    let request = Request::Read { layer: layer.id, selection: selection.clone(), packed };
+    let (reply, bytes) = peers.call(layer.node, lane, &request).await?;
+    peers.node.count("unsaved_fetched_bytes", bytes.len() as u64);
+    unpack!(reply, Reply::Runs(runs) => Patch { runs, bytes })
+}
+
+/// Answers [`Service::Unsaved`].
+pub(crate) struct Server(pub Arc<Node>);
+
+impl Handler for Server {
+    fn handle(self: Arc<Self>, request: Message) -> BoxFuture<'static, Message> {
+        let answer = async move {
+            let own = self.0.config.node;
+            let (_, uid, request) =
+                request.decode::<(NodeId, _, _)>().ok().filter(|it| it.0 == own)?;
+            let mut body = Vec::new();
+            let reply = self.answer(uid, request, &mut body).await;
+            Some(Message::with_body(&reply, body.into()))
+        };
+        answer.map(Option::unwrap_or_default).boxed()
+    }
+}
+
+impl Server {
+    async fn answer(&self, uid: u32, request: Request, body: &mut Vec<u8>) -> Result<Reply> {
+        let node = &self.0;
+        let interval = |batch| node.unsaved.find(uid, |it| it.batch == batch);
+        match request {
+            Request::Claim { batch, caller, regions } => Ok(interval(batch)
+                .map_or(Reply::NoInterval, |it| Reply::Rivals(it.register(caller, &regions)))),
+            Request::Yield { batch, step, regions, wait } => match interval(batch) {
+                Some(interval) => interval.give_way(step, &regions, wait).await.map(Reply::Layers),
+                None => Ok(Reply::NoInterval),
+            },
+            Request::Hold { hold, layers } => {
+                let layers = layers.into_iter().map(|id| self.layer(uid, id));
+                self.keep(hold, layers.collect::<Result<_>>()?);
+                Ok(Reply::Done)
+            }
+            Request::Read { layer, selection, packed } => {
+                let (layer, mut runs) = (self.layer(uid, layer)?, Vec::<Range<u64>>::new());
+                let _room =
+                    node.serving.reserve((packed.end - packed.start).min(BLOCK_BYTES)).await;
+                let take = &mut |offset, bytes: &[u8]| {
+                    let end = offset + bytes.len() as u64;
+                    match runs.last_mut().filter(|last| last.end == offset) {
+                        Some(last) => last.end = end,
+                        None => runs.push(offset..end),
+                    }
+                    body.extend_from_slice(bytes);
+                };
+                layer.read(node, (&selection, packed), take).await?;
+                Ok(Reply::Runs(runs))
+            }
+        }
+    }
+
+    fn layer(&self, uid: u32, id: u64) -> Result<Arc<Layer>> {
+        self.0.unsaved.layer(uid, id).ok_or_else(|| {
+            let node = self.0.config.node;
+            Error::unavailable(format!(
+                "node {node} no longer has the unsaved step that wrote them"
+            ))
+        })
+    }
+
+    fn keep(&self, hold: u64, layers: Vec<Arc<Layer>>) {
+        let mut entries = self.0.unsaved.0.lock();
+        if layers.is_empty() {
+            return drop(entries.holds.remove(&hold));
+        }
+        entries.holds.insert(hold, (Instant::now(), layers));
+        if !std::mem::replace(&mut entries.is_expiring_holds, true) {
+            self.0.host.spawn(expire_holds(self.0.clone()));
+        }
+    }
+}
+
+async fn expire_holds(node: Arc<Node>) {
+    loop {
+        sleep(RENEW_EVERY).await;
+        let mut entries = node.unsaved.0.lock();
+        entries.holds.retain(|_, (renewed, _)| renewed.elapsed() < HOLD_FOR);
+        if entries.holds.is_empty() {
+            return entries.is_expiring_holds = false;
+        }
+    }
+}

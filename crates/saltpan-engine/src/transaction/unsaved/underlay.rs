@@ -1,0 +1,191 @@
+//! What a range of an unsaved step shows where it has not written itself: the layers that meet it, the
+//! latest on top, and under them the committed bytes.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use saltpan_proto::{Error, ErrorKind, ExtentId, Opened, Result, Selection, Version};
+use saltpan_runtime::Buffer;
+
+use super::layer::{Known, Layer};
+use super::peers::{self, Hold, Peers};
+use crate::membership::Pinned;
+use crate::shards::{Encoded, FetchError, Route, Urgency};
+use crate::transaction::write_set::Written;
+use crate::transaction::{ArrayMap, Plan, read};
+
+/// How many other nodes' layers are asked for at once. Those under them may not be needed.
+const ASKED_AT_ONCE: usize = 8;
+/// With more gaps between the layers' bytes, the committed bytes are read in one piece.
+const MOST_GAPS: usize = 4;
+
+/// A range as the directory has resolved it.
+#[derive(Clone)]
+pub(super) struct Base {
+    pub opened: Arc<Opened>,
+    /// Present if its committed bytes show through.
+    pub map: Option<Arc<ArrayMap>>,
+    pub version: Version,
+    pub _pins: Arc<Mutex<Vec<Pinned>>>,
+}
+
+pub(in crate::transaction) struct Underlay {
+    /// To a plan, the range's packed offsets are those of an extent with this id.
+    pub id: ExtentId,
+    peers: Peers,
+    base: Base,
+    /// The latest first, each with its bytes in the array.
+    layers: Vec<(Known, Selection)>,
+    _holds: Arc<[Hold]>,
+}
+
+impl Underlay {
+    /// The `holds` must keep those of the `layers` that are on other nodes.
+    pub(super) fn new(
+        peers: &Peers,
+        base: Base,
+        mut layers: Vec<Known>,
+        holds: Arc<[Hold]>,
+    ) -> Result<Arc<Self>> {
+        layers.sort_by_key(|it| std::cmp::Reverse(it.info.order));
+        let spec = &base.opened.array.spec;
+        let with_bytes = |layer: Known| {
+            let (selection, _) = layer.info.region.index().resolve(&spec.shape, spec.item_bytes)?;
+            Ok((layer, selection))
+        };
+        let layers = layers.into_iter().map(with_bytes).collect::<Result<_>>()?;
+        let id = peers.node.new_series_id().extent(0);
+        Ok(Arc::new(Self { id, peers: peers.clone(), base, layers, _holds: holds }))
+    }
+
+    pub(super) fn depth(&self) -> usize {
+        self.layers.len()
+    }
+
+    /// Adds some `packed` offsets to a plan. False if no layer has any of them.
+    pub fn plan(self: &Arc<Self>, plan: &mut Plan, packed: Range<u64>) -> bool {
+        let Some((layer, _)) = self.touching(&packed).next() else { return false };
+        // The writer's own runs have the key that they had then, so the cache finds them.
+        match layer.own.as_ref().and_then(|layer| self.runs_as_written(layer, packed.clone())) {
+            Some(runs) => runs.into_iter().for_each(|(run, it)| plan.push_written(run, it)),
+            None => plan.push_unsaved(packed, self.clone()),
+        }
+        true
+    }
+
+    fn touching(&self, packed: &Range<u64>) -> impl Iterator<Item = &(Known, Selection)> {
+        let span = self.base.opened.selection.span_of(packed.clone());
+        self.layers.iter().filter(move |(_, selection)| selection.touches(span.clone()))
+    }
+
+    /// Where a layer has all of these offsets, if they lie side by side in its range too.
+    fn runs_as_written(
+        &self,
+        layer: &Layer,
+        packed: Range<u64>,
+    ) -> Option<Vec<(Range<u64>, Written)>> {
+        let (own, other) = (&self.base.opened.selection, &layer.opened.selection);
+        let (span, len) = (own.span_of(packed.clone()), packed.end - packed.start);
+        let there = other.packed_within(span.clone());
+        let is_alike =
+            own == other || (span.end - span.start == len && there.end - there.start == len);
+        if !is_alike || layer.runs.gaps(&there).next().is_some() {
+            return None;
+        }
+        let distance = there.start as i64 - packed.start as i64;
+        let here =
+            |offset: u64| offset.clamp(there.start, there.end).wrapping_add_signed(-distance);
+        let moved = |(run, written): (&Range<u64>, &Written)| {
+            let written = match written.clone() {
+                Written::In { extent, shift } => Written::In { extent, shift: shift + distance },
+                other => other,
+            };
+            (here(run.start)..here(run.end), written)
+        };
+        Some(layer.runs.overlapping(&there).map(moved).collect())
+    }
+
+    /// For a plan that has this as a part.
+    pub fn fetch(&self, packed: Range<u64>) -> BoxFuture<'_, Result<Encoded, FetchError>> {
+        let explain = |error: Error| match error.kind {
+            ErrorKind::RangeLost(bytes) => {
+                FetchError::Lost(self.base.opened.selection.packed_within(bytes))
+            }
+            _ => FetchError::Unavailable(error.to_string()),
+        };
+        async move { self.assemble(packed).await.map(Encoded::verbatim).map_err(explain) }.boxed()
+    }
+
+    async fn assemble(&self, packed: Range<u64>) -> Result<Bytes> {
+        let wanted = (&self.base.opened.selection, packed.clone());
+        let mut canvas = Canvas::new(packed.clone());
+        let ask = Vec::from_iter(self.touching(&packed).map(|(layer, _)| async {
+            let is_remote = layer.own.is_none();
+            let patch = is_remote.then(|| peers::read(&self.peers, &layer.info, wanted.clone()));
+            (layer.own.clone(), futures::future::OptionFuture::from(patch).await)
+        }));
+        let mut answers = stream::iter(ask).buffered(ASKED_AT_ONCE);
+        while !canvas.missing.is_empty()
+            && let Some((own, patch)) = answers.next().await
+        {
+            let paint = &mut |offset, bytes: &[u8]| canvas.paint(offset, bytes);
+            if let Some(layer) = own {
+                layer.read(&self.peers.node, wanted.clone(), paint).await?;
+            }
+            patch.transpose()?.into_iter().for_each(|patch| patch.each(paint));
+        }
+        drop(answers);
+        let gaps = Vec::from_iter(canvas.missing.iter().cloned());
+        if gaps.len() > MOST_GAPS {
+            // This fails if committed bytes are lost, although a layer may lie over those.
+            let all = gaps[0].start..gaps[gaps.len() - 1].end;
+            match self.paint_committed(&mut canvas, all).await {
+                Err(Error { kind: ErrorKind::RangeLost(_), .. }) => {}
+                painted => return painted.map(|()| canvas.bytes.freeze()),
+            }
+        }
+        for gap in gaps {
+            self.paint_committed(&mut canvas, gap).await?;
+        }
+        Ok(canvas.bytes.freeze())
+    }
+
+    async fn paint_committed(&self, canvas: &mut Canvas, packed: Range<u64>) -> Result<()> {
+        let (node, Base { opened, map, version, .. }) = (&self.peers.node, &self.base);
+        let map = map.as_ref().ok_or_else(|| Error::unavailable("unsaved bytes are missing"))?;
+        let mut plan = Plan::new(opened.clone(), packed.clone());
+        plan.push_committed(node, map, *version, packed.clone(), usize::MAX).await?;
+        let bytes = read::read(node, &plan, &Route::direct(Urgency::Demand)).await?.into_bytes();
+        canvas.paint(packed.start, &bytes.ok_or_else(|| Error::unavailable("bytes are damaged"))?);
+        Ok(())
+    }
+}
+
+/// Bytes that are put together from the top down: each keeps the first value that it is given.
+struct Canvas {
+    start: u64,
+    bytes: Buffer,
+    missing: RangeSet<u64>,
+}
+
+impl Canvas {
+    fn new(packed: Range<u64>) -> Self {
+        let bytes = Buffer::new((packed.end - packed.start) as usize);
+        Self { start: packed.start, bytes, missing: RangeSet::from_iter([packed]) }
+    }
+
+    fn paint(&mut self, offset: u64, bytes: &[u8]) {
+        let run = offset..offset + bytes.len() as u64;
+        for gap in self.missing.overlapping(&run) {
+            let (from, to) = (gap.start.max(run.start), gap.end.min(run.end));
+            let part = &bytes[(from - offset) as usize..(to - offset) as usize];
+            self.bytes[(from - self.start) as usize..][..part.len()].copy_from_slice(part);
+        }
+        self.missing.remove(run);
+    }
+}

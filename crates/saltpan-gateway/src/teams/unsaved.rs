@@ -1,0 +1,61 @@
+//! A team's unsaved steps on this node, as its rounds drive them.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use saltpan_engine::{Engine, UnsavedSteps};
+use saltpan_proto::team::{Pass, RoundResult, StepNews, Verdict};
+use saltpan_proto::{Error, Result, User};
+
+/// Empty while the open step is an ordinary batch, and if the node has restarted since the last save.
+#[derive(Default)]
+pub(super) struct Unsaved(Mutex<Option<Arc<UnsavedSteps>>>);
+
+impl Unsaved {
+    /// Discards the last steps, which are saved by now, and opens those that a verdict begins.
+    pub fn follow(&self, engine: &Engine, uid: u32, verdict: Verdict) {
+        let open = |(batch, version)| Arc::new(engine.open_unsaved_steps(uid, batch, version));
+        self.replace(verdict.batch.zip(verdict.unsaved_from).map(open));
+    }
+
+    pub fn close(&self) {
+        self.replace(None);
+    }
+
+    fn replace(&self, next: Option<Arc<UnsavedSteps>>) {
+        let last = std::mem::replace(&mut *self.0.lock(), next);
+        last.inspect(|it| it.close());
+    }
+
+    fn get(&self) -> Result<Arc<UnsavedSteps>> {
+        let lost =
+            || Error::refused("a node has restarted, and lost the steps since the job's last save");
+        self.0.lock().clone().ok_or_else(lost)
+    }
+
+    /// This node's part of the round that ends a step.
+    pub fn end_step(&self, pass: Pass, is_stopping: bool) -> StepNews {
+        match self.get().and_then(|steps| Ok((steps.end_step(pass.step)?, steps.is_crowded()))) {
+            Ok((writes, is_crowded)) => StepNews {
+                writes: Vec::from_iter(Some(writes).filter(|it| !it.is_empty())),
+                wants_save: is_crowded || is_stopping,
+                failure: None,
+            },
+            Err(error) => StepNews { failure: Some(error.into()), ..StepNews::default() },
+        }
+    }
+
+    /// Takes in the result of that round. If this fails, the node takes no part, and fails the next round.
+    pub fn begin_step(&self, pass: Pass, result: &RoundResult) {
+        let begin = |steps: Arc<UnsavedSteps>| {
+            steps.begin_step(result.news.writes.iter(), pass.next_saves(result))
+        };
+        if result.news.failure.is_some() || self.get().and_then(begin).is_err() {
+            self.close();
+        }
+    }
+
+    pub async fn save(&self, user: &User, pid: u32) -> Result<()> {
+        self.get()?.save(user, pid).await
+    }
+}

@@ -1,0 +1,57 @@
+//! The round that ends a step between two saves.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::RoundResult;
+use crate::Error;
+
+/// What all ranks know when such a step ends. A rank's own part is empty, or one of the two bytes below.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    /// How many steps have ended since the last save, before this one.
+    pub step: u64,
+    /// The next step saves in any case.
+    pub next_saves: bool,
+    /// The ranks would leave a node that is being drained.
+    pub may_move: bool,
+}
+
+impl Pass {
+    /// The rank ends the loop with this step.
+    pub const FINISH: &[u8] = b"f";
+    /// The time for a save has come.
+    pub const SAVE: &[u8] = b"s";
+
+    pub fn finishes(result: &RoundResult) -> bool {
+        result.parts.iter().any(|(_, part)| part == Self::FINISH)
+    }
+
+    pub fn next_saves(self, result: &RoundResult) -> bool {
+        let is_asked = !result.parts.is_empty() || result.news.wants_save;
+        self.next_saves || is_asked || (self.may_move && result.is_draining)
+    }
+}
+
+/// What the nodes add to that round.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepNews {
+    /// Each node's account of what the step has written there. Only nodes get these.
+    pub writes: Vec<Bytes>,
+    /// Some node is stopping, or has too many ranges to keep track of.
+    pub wants_save: bool,
+    /// Why the step cannot count.
+    pub failure: Option<Box<Error>>,
+}
+
+impl StepNews {
+    pub fn merge(&mut self, other: Self) {
+        self.writes.extend(other.writes);
+        self.wants_save |= other.wants_save;
+        self.failure = self.failure.take().or(other.failure);
+    }
+
+    pub fn for_ranks(&self) -> Self {
+        Self { writes: Vec::new(), wants_save: self.wants_save, failure: self.failure.clone() }
+    }
+}

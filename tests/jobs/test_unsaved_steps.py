@@ -1,0 +1,278 @@
+"""`save_every`: the job's next step sees an unsaved one, and nobody else does."""
+
+import sys
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import saltpan
+from jobs.launching import failure, launched, python, report, restartable
+from standins import wait_until
+
+MIXING = [sys.executable, Path(__file__).with_name("mixing.py")]
+# Each step adds 1 to all of a rank's rows, through a neighbour's. Step 4 waits for a file.
+COUNTING = """
+    u = pool.create("u", (team.size, 300_000), "i4")
+    for step in team.steps(8, save_every=3):
+        theirs = (team.rank + 1) % team.size
+        with step.transaction(u.read(np.s_[theirs]), u.write(np.s_[team.rank])) as (x, y):
+            y[:] = x + 1
+        team.state["done"] = team.state.get("done", 0) + 1
+        assert team.state["done"] == step.number + 1
+        step.log(f"{step.number} {team.rank}")
+        team.barrier()
+        if team.rank == 0:
+            print(step.number, step.saves, flush=True)
+        if step.number == 4:
+            wait_for(sys.argv[1])
+"""
+
+
+def hear_steps(job, count):
+    return [job.hear() for _ in range(count)]
+
+
+@pytest.mark.parametrize(
+    ("ranks", "seed", "every"), [(1, 0, 4), (4, 1, 5), (5, 2, 100), (6, 3, "20ms"), (3, 4, 1)]
+)
+def test_random_steps_give_what_numpy_gives(stand_ins, pool, ranks, seed, every):
+    with launched(stand_ins, ranks, [*MIXING, seed, 24, every]) as job:
+        job.finish()
+
+
+def test_a_program_with_no_launcher_has_unsaved_steps_too(stand_ins, pool):
+    code = """
+        team, a = saltpan.team(), pool.create("a", 3, "i8")
+        for loop in range(2):
+            saves = []
+            for step in team.steps(5, save_every=2):
+                with step.transaction(a.update()) as (y,):
+                    y += 1
+                saves.append(step.saves)
+            assert saves == [False, True, False, True, True]
+    """
+    stand_ins.run(0, code)
+    assert pool.open("a")[:].tolist() == [10] * 3
+
+
+def test_outsiders_see_only_saves_and_their_writes_wait_for_one(stand_ins, pool, tmp_path):
+    with launched(stand_ins, 3, [*python(COUNTING), tmp_path / "go"], "--name", "seen") as job:
+        assert hear_steps(job, 5) == ["0 False", "1 False", "2 True", "3 False", "4 False"]
+        u = pool.open("u")
+        assert (u[:] == 3).all()
+        with pytest.raises(saltpan.Unavailable), pool.transaction(u.write(np.s_[0]), timeout=0.2):
+            pass
+        assert stand_ins.command("job", "seen", "--log").stdout.count("\n") == 9
+        seen = []
+
+        def update():
+            with u.update(np.s_[0, :1]) as y:
+                seen.append(int(y[0]))
+
+        outsider = threading.Thread(target=update)
+        outsider.start()
+        wait_until(lambda: "waits" in stand_ins.command("locks").stdout, "the update to wait")
+        (tmp_path / "go").touch()
+        job.finish()
+        outsider.join()
+    assert seen == [6]
+    assert (u[:] == 8).all()
+    lines = stand_ins.command("job", "seen", "--log").stdout.splitlines()
+    assert lines == [f"{step} {rank}" for step in range(8) for rank in range(3)]
+
+
+def test_unsaved_steps_reach_no_flash_and_no_log(start_pool):
+    code = """
+        u = pool.create("u", (team.size + 2, 1 << 18), "f4")
+        own, seen = np.s_[team.rank + 1], np.s_[team.rank : team.rank + 3]
+        for step in team.steps(41, save_every=100):
+            if step.number in (2, 39):
+                team.barrier()
+                if team.rank == 0:
+                    print(step.number, flush=True)
+                    wait_for(f"{sys.argv[1]}/{step.number}")
+                team.barrier()
+            with step.transaction(u.read(seen), u.write(own)) as (x, y):
+                y[:] = x.sum(axis=0) / 3 + np.random.default_rng(step.number).random(1 << 18)
+    """
+    stand_ins, counts = start_pool(3), []
+    with launched(stand_ins, 3, [*python(code), stand_ins.dir]) as job:
+        for _ in range(2):
+            number = job.hear()
+            counts.append([stand_ins.total(it) for it in ("extents_placed", "begins", "commits")])
+            (stand_ins.dir / number).touch()
+        job.finish()
+    assert counts[0] == counts[1]
+    assert stand_ins.total("unsaved_evicted_bytes") == 0
+
+
+def test_steps_that_do_not_fit_in_memory_spill(start_pool):
+    code = """
+        u = pool.create("u", (2, 40, 1 << 20), "u4")
+        def ramp(level):
+            return np.arange(1 << 20, dtype="u4") * np.uint32(2654435761) + np.uint32(level)
+        for step in team.steps(3, save_every=3):
+            with step.transaction(u.read(1 - team.rank), u.write(team.rank)) as (x, y):
+                for level in range(40):
+                    y[level] = x[level] + ramp(level)
+        assert all((u[team.rank, level] == 3 * ramp(level)).all() for level in range(40))
+    """
+    with launched(start_pool(3), 2, python(code)) as job:
+        job.finish()
+
+
+def test_the_jobs_own_reads_and_writes_outside_a_step_raise(stand_ins, pool):
+    code = """
+        a = pool.create("a", 8, "i8")
+        def raises(call):
+            try:
+                call()
+            except saltpan.NotRepeatable as error:
+                return "not saved yet" in str(error)
+        for step in team.steps(3, save_every=3):
+            with step.transaction(a.write(np.s_[team.rank : team.rank + 1])) as (y,):
+                y[:] = step.number + 1
+            assert not a[2:].any()
+            if step.number > 0:
+                assert raises(lambda: a[1 - team.rank]) and raises(lambda: a.vindex[[0, 1]])
+                with team.repeatable():
+                    assert raises(lambda: a.__setitem__(0, 7))
+        assert a[:2].tolist() == [3, 3]
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        job.finish()
+
+
+def test_nothing_calls_an_unsaved_part_committed(stand_ins, pool):
+    code = """
+        a = pool.create("a", 8, "i8")
+        for step in team.steps(2, save_every=2):
+            part = step.transaction(a.write())
+            with part:
+                pass
+            for name in part.id, step.batch:
+                try:
+                    sys.exit(f"{name} is {pool.outcome(name)}")
+                except ValueError:
+                    assert part.committed_version is None
+    """
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+
+
+def test_finish_saves_with_the_appends_in_the_order_of_their_steps(stand_ins, pool):
+    code = """
+        a, rows = pool.create("a", team.size, "i8"), pool.create("rows", 0, "i8")
+        for step in team.steps(100, save_every="1h"):
+            with step.transaction(a.update(np.s_[team.rank : team.rank + 1])) as (y,):
+                y += 1
+            with step.transaction(rows.append(1), rows.read()) as (row, before):
+                row[:] = step.number
+                assert len(before) == 0 and not step.saves
+            if (team.rank, step.number) == (1, 3):
+                step.finish()
+    """
+    with restartable(stand_ins, 3, python(code), "--name", "finished") as job:
+        job.finish()
+    assert pool.open("a")[:].tolist() == [4] * 3
+    assert pool.open("rows")[:].tolist() == sorted([0, 1, 2, 3] * 3)
+    assert report(stand_ins, "finished")["steps"] == 4
+
+
+def test_leaving_the_loop_loses_the_steps_since_the_last_save(stand_ins, pool):
+    code = """
+        a = pool.create("a", team.size, "i8")
+        for step in team.steps(9, save_every=3):
+            with step.transaction(a.update(np.s_[team.rank : team.rank + 1])) as (y,):
+                y += 1
+            if step.number == 4:
+                break
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        assert failure(job)[0] == 1
+    with pool.open("a").update() as y:
+        assert y.tolist() == [3, 3]
+
+
+def test_a_view_keeps_its_step_and_a_worker_adds_parts(stand_ins, pool):
+    code = """
+        import multiprocessing
+        u, views = pool.create("u", (team.size, 1 << 20), "i4"), []
+        def work(batch, value):
+            own = saltpan.connect()
+            with own.transaction(own.open("u").write(np.s_[team.rank]), batch=batch) as (y,):
+                y[:] = value
+        for step in team.steps(5, save_every=4):
+            with step.transaction(u.read()) as (x,):
+                views.append(x)
+            worker = multiprocessing.Process(target=work, args=(step.batch, step.number + 1))
+            worker.start()
+            worker.join()
+        assert all((x == number).all() for number, x in enumerate(views))
+        team.barrier()
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        job.finish()
+    assert (pool.open("u")[:] == 5).all()
+
+
+@pytest.mark.parametrize("bad", [0, -1, "0", "soon", "", "-5s", 1.5, None])
+def test_a_bad_save_every_is_refused(stand_ins, bad):
+    _, line = failure(stand_ins.start(0, f"saltpan.team().steps(3, save_every={bad!r})"))
+    assert line.startswith("ValueError: save_every" if isinstance(bad, int | str) else "TypeError")
+
+
+def test_a_loss_goes_back_to_the_last_save(start_pool, tmp_path):
+    stand_ins = start_pool(5)
+    with restartable(stand_ins, 5, [*python(COUNTING), tmp_path / "go"], "--name", "lost") as job:
+        hear_steps(job, 5)
+        stand_ins.kill(0, 3)
+        assert hear_steps(job, 2) == ["3 False", "4 False"]
+        assert (stand_ins.connect(1).open("u")[:] == 3).all()
+        (tmp_path / "go").touch()
+        job.finish()
+    assert (stand_ins.connect(1).open("u")[:] == 8).all()
+    lines = stand_ins.command("job", "lost", "--log").stdout.splitlines()
+    assert lines == [f"{step} {rank}" for step in range(8) for rank in range(5)]
+
+
+def test_a_drain_has_the_next_step_save_and_repeats_none(start_pool, tmp_path):
+    code = """
+        a = pool.create("a", team.size, "i8")
+        for step in team.steps(10**9, save_every="1h"):
+            with step.transaction(a.update(np.s_[team.rank : team.rank + 1])) as (y,):
+                y += 1
+                assert y[0] == step.number + 1
+            if team.rank == 0 and (step.saves or step.number == 0):
+                print(step.number, step.saves, flush=True)
+            if Path(sys.argv[1]).exists():
+                step.finish()
+            time.sleep(0.02)
+    """
+    stand_ins = start_pool(6)
+    with restartable(stand_ins, 6, [*python(code), tmp_path / "end"], "--name", "moved") as job:
+        assert job.hear() == "0 False"
+        stand_ins.command("drain", 4)
+        saved = int(job.hear().removesuffix(" True")) + 1
+        assert stand_ins.connect().open("a")[:].tolist() == [saved] * 6
+        (tmp_path / "end").touch()
+        assert "0 False" not in job.finish()
+    told = report(stand_ins, "moved")
+    assert stand_ins.connect().open("a")[:].tolist() == [told["steps"]] * 6
+
+
+def test_restarts_after_every_save_change_no_answer_and_no_file(stand_ins, pool, tmp_path):
+    code = """
+        a = pool.create("a", team.size, "i8")
+        for step in team.steps(7, save_every=3):
+            with step.transaction(a.update(np.s_[team.rank : team.rank + 1])) as (y,):
+                y += step.number
+            with open(f"{sys.argv[1]}/{team.rank}.txt", "a") as file:
+                file.write(f"{step.number}")
+    """
+    with restartable(stand_ins, 2, [*python(code), tmp_path], "--restart-every", 1) as job:
+        job.finish()
+    assert pool.open("a")[:].tolist() == [21, 21]
+    assert {(tmp_path / f"{rank}.txt").read_text() for rank in range(2)} == {"0123456"}
