@@ -57,3 +57,12 @@ That is one more log entry for each part that only appends. A count on the part'
 | **Record who has given whom an array, and when last** | Chosen. It links no two arrays, has one entry for each pair of users, and is closed over chains of gifts when it is written. |
 
 Format 9 did not record gifts, so one from before an upgrade is found only by its name or dataset, or by an operator's purge.
+
+## Four refusals of the undo log (UND6, UND8, UND11, UND12)
+
+- **UND6.** Rank 0's `saltpan exec` rolls back before its command, and the other ranks wait for its mark. The log is rolled back again when the team forms, since only then is every old rank known to have been killed.
+  It stays open for a job with no launcher: there, `saltpan exec` cannot tell a rank from a worker that starts during a step.
+- **UND8.** `mkdtemp` and `mkstemp` are noted just after the call, which alone knows the name. A crash in between leaves an empty temporary.
+- **UND11.** The copy leaves zeros out. `SEEK_DATA` would be faster, but moves the position of the program's own descriptor.
+- **UND12.** With no room, an appended tail is moved in pieces from its end, and a file that was overwritten changes places with the log's copy. One that has other hard links still needs room for its copy.
+  A kill between cutting a piece and writing it loses at most 1 MiB of what was being undone.

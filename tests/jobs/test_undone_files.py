@@ -11,6 +11,7 @@ import pytest
 
 from jobs.launching import failure, python, restartable
 from jobs.restarting import trials
+from standins import COMMAND
 
 PROGRAM = """import shutil
 from pathlib import Path
@@ -324,9 +325,9 @@ def test_a_file_is_saved_at_its_first_write(stand_ins, here, case):
     assert stopped(stand_ins, here, body)() == 0
 
 
-@pytest.mark.open_bug("UND6")
 @pytest.mark.parametrize("first", ["true", "cat input"], ids=["control", "read"])
 def test_a_script_finds_the_input_that_its_last_attempt_moved(stand_ins, here, first):
+    """UND6."""
     (here / "input").write_text("x")
     script = f'{first} && "$@" && mv input done && [ -z "$DIE" ]'
     code = "for step in team.once(): open('input').read()"
@@ -334,8 +335,8 @@ def test_a_script_finds_the_input_that_its_last_attempt_moved(stand_ins, here, f
     assert [run(stand_ins, name, command, DIE=it) for it in ("1", "")] == [1, 0]
 
 
-@pytest.mark.open_bug("UND8")
 def test_a_folder_from_mkdtemp_can_be_moved(stand_ins, here):
+    """UND8."""
     code = """
         import ctypes
         team.declare_restartable()
@@ -351,18 +352,30 @@ def bytes_taken(files: Iterator[Path]) -> int:
     return sum(it.lstat().st_blocks * 512 for it in files)
 
 
-@pytest.mark.open_bug("UND11", shows="often")
 def test_the_copy_of_a_sparse_file_is_sparse(stand_ins, here):
-    """It is, where the file system shares blocks or leaves out zeros."""
+    """UND11."""
     with open("big", "w") as f:
         f.truncate(16 << 20)
-    stopped(stand_ins, here, "open('big', 'r+b', 0).write(b'x')")
+        os.pwrite(f.fileno(), b"old", 5 << 20)
+    before = (here / "big").read_bytes()
+    body = "os.environ['DIE'] and open('big', 'r+b', 0).write(b'x')"
+    carry_on = stopped(stand_ins, here, body)
     assert bytes_taken(here.glob(".saltpan-undo-*/*")) < 1 << 20
+    assert carry_on() == 0
+    assert (here / "big").read_bytes() == before
+    assert bytes_taken(it for it in here.rglob("*") if it.is_file()) < 1 << 20
 
 
-@pytest.mark.open_bug("UND12")
+def kill_and_carry_on_with_small_files(stand_ins, code: str) -> None:
+    script = 'trap "" XFSZ; ulimit -f 4096; exec "$@"'
+    command, name = python(code), secrets.token_hex(4)
+    assert run(stand_ins, name, command, DIE="1") == 137
+    words = [COMMAND, "run", "--ranks", "1", "--restartable", "--name", name, "--", *command]
+    subprocess.run(["bash", "-c", script, "-", *words], env=stand_ins.env | {"DIE": ""}, check=True)
+
+
 def test_a_rollback_needs_no_room_for_a_further_copy(stand_ins, here):
-    """A limit on the size of new files stands for a disk that the step has filled."""
+    """UND12. A limit on the size of new files stands for a disk that the step has filled."""
     (here / "rows").write_text("head")
     code = """
         for step in team.once():
@@ -371,6 +384,78 @@ def test_a_rollback_needs_no_room_for_a_further_copy(stand_ins, here):
                     f.write(bytes(8 << 20))
                 os.kill(os.getpid(), 9)
     """
-    script = '[ "$DIE" ] || { trap "" XFSZ; ulimit -f 4096; }; exec "$@"'
-    command, name = ["bash", "-c", script, "-", *python(code)], secrets.token_hex(4)
-    assert [run(stand_ins, name, command, DIE=it) for it in ("1", "")] == [137, 0]
+    kill_and_carry_on_with_small_files(stand_ins, code)
+    assert (here / "rows").read_text() == "head"
+    assert sum(it.stat().st_size for it in here.glob(".saltpan-undone-*/*/rows.*")) == 8 << 20
+
+
+def test_a_file_is_put_back_with_no_room_to_copy_what_replaced_it(stand_ins, here):
+    (here / "rows").write_text("head")
+    code = """
+        for step in team.once():
+            if os.environ["DIE"]:
+                Path("rows").write_bytes(b"x" * (8 << 20))
+                os.kill(os.getpid(), 9)
+    """
+    kill_and_carry_on_with_small_files(stand_ins, code)
+    assert (here / "rows").read_text() == "head"
+    assert [it.stat().st_size for it in here.glob(".saltpan-undone-*/*/rows")] == [8 << 20]
+
+
+def test_a_temporary_file_that_replaced_another_does_not_come_back(stand_ins, here):
+    (here / "rows").write_text("a")
+    assert stopped(stand_ins, here, "assert not os.system('sed -i s/a/aa/ rows')")() == 0
+    assert {it.name: it.read_text() for it in here.glob("[!.]*")} == {"rows": "aa"}
+
+
+def test_every_ranks_script_finds_the_files_put_back(stand_ins, here):
+    (here / "input").write_text("x")
+    code = """
+        for step in team.once(): pass
+        team.rank or os.rename("input", "done")
+        team.barrier()
+        sys.exit(bool(os.environ["DIE"]))
+    """
+    command, name = ["sh", "-c", 'cat input && exec "$@"', "-", *python(code)], secrets.token_hex(4)
+    assert [run(stand_ins, name, command, 3, DIE=it) for it in ("1", "")] == [1, 0]
+
+
+def requeued(stand_ins, command: list[str], times: int) -> list[subprocess.CompletedProcess[str]]:
+    """Runs a job as Slurm would, with no launcher. `DIE` is set in its first run."""
+    job = {"SLURM_JOB_ID": str(secrets.randbits(31)), "SALTPAN_RESTARTABLE": "1"}
+    return [
+        subprocess.run(
+            [COMMAND, "exec", "--node", "0", "--", *command],
+            env=stand_ins.env | job | {"SLURM_RESTART_COUNT": str(n), "DIE": "" if n else "1"},
+            capture_output=True,
+            text=True,
+        )
+        for n in range(times)
+    ]
+
+
+def test_a_look_that_a_rollback_overtakes_is_refused(stand_ins, here):
+    """RUN21."""
+    code = """
+        for step in team.once(): pass
+        Path("done").touch()
+        os.environ["DIE"] and os.kill(os.getpid(), 9)
+    """
+    script = '[ -e done ] && echo again; "$@"'
+    runs = requeued(stand_ins, ["sh", "-c", script, "-", *python(code)], 3)
+    assert [it.returncode for it in runs] == [137, 1, 0], runs[2].stderr
+    assert "before its team had formed" in runs[1].stderr
+    assert not runs[2].stdout
+
+
+@pytest.mark.open_bug("UND6")
+@pytest.mark.parametrize("first", ["true", "cat input"], ids=["control", "read"])
+def test_a_requeued_script_finds_the_input_that_its_last_attempt_moved(stand_ins, here, first):
+    (here / "input").write_text("x")
+    code = """
+        for step in team.once(): pass
+        os.rename("input", "done")
+        os.environ["DIE"] and os.kill(os.getpid(), 9)
+    """
+    runs = requeued(stand_ins, ["sh", "-c", f'{first} && "$@"; exit', "-", *python(code)], 2)
+    assert [it.returncode for it in runs] == [137, 0], runs[1].stderr

@@ -100,17 +100,18 @@ def test_no_rank_outlives_its_launcher(stand_ins, library, number):
         wait_until_gone(pids)
 
 
-def test_a_python_model_is_restarted_as_one_world(stand_ins, pool):
+@pytest.mark.parametrize("every", [1, 2])
+def test_a_python_model_is_restarted_as_one_world(stand_ins, pool, every):
     code = """
         from mpi4py import MPI
-        for step in team.steps(3):
+        for step in team.steps(3 * int(sys.argv[1]), save_every=int(sys.argv[1])):
             step.log(str(MPI.COMM_WORLD.allgather(team.rank)))
     """
-    options = "--name", "python-world", "--restart-every", 1, *by(MPICH)
-    with restartable(stand_ins, 2, python(code), *options) as job:
+    options = "--name", (name := f"python-{every}"), "--restart-every", 1, *by(MPICH)
+    with restartable(stand_ins, 2, [*python(code), every], *options) as job:
         assert failure(job)[0] == 0
-    assert stand_ins.command("job", "python-world", "--log").stdout == "[0, 1]\n" * 6
-    assert len(report(stand_ins, "python-world")["latest_restarts"]) == 2
+    assert stand_ins.command("job", name, "--log").stdout == "[0, 1]\n" * 6 * every
+    assert len(report(stand_ins, name)["latest_restarts"]) == 2
 
 
 @FORTRAN

@@ -50,7 +50,10 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Up(args) => standin::up(target.dir()?, &args),
         Command::Down => standin::down(target.dir()?),
         Command::Exec { node, rank_files, command } => {
-            rank_files.map(run::become_rank).transpose()?;
+            if let Some(limit) = rank_files {
+                run::become_rank(limit)?;
+                run::undo_before_start(&target, node)?;
+            }
             match node {
                 Some(node) => standin::exec(target.dir()?, node, &command),
                 None => preload::exec(&command, &target.environment()),

@@ -36,7 +36,8 @@ const CALLS: &[&CStr] = &[
     c"ftruncate", c"ftruncate64", c"mkdir", c"mkdirat", c"rmdir", c"link", c"linkat", c"symlink",
     c"symlinkat", c"access", c"eaccess", c"euidaccess", c"faccessat", c"stat", c"stat64", c"lstat",
     c"lstat64", c"fstatat", c"fstatat64", c"statx", c"__xstat", c"__xstat64", c"__lxstat", c"__lxstat64",
-    c"__fxstatat", c"__fxstatat64",
+    c"__fxstatat", c"__fxstatat64", c"mkdtemp", c"mkstemp", c"mkstemp64", c"mkostemp", c"mkostemp64",
+    c"mkstemps", c"mkstemps64", c"mkostemps", c"mkostemps64",
 ];
 
 /// The log's process, or zero; its descriptor there; and its inode.

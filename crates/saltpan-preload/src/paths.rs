@@ -4,13 +4,14 @@
 //! argument is an integer or a pointer, and is passed on as a machine word. Only functions that every
 //! glibc has, in one version, are listed: see journal/bug-CL48-paths-and-small-results.md.
 
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 
 use saltpan_proto::preload::FileUse;
 
 use crate::file_log::{logged, logged_stream, looking, of_flags, of_mode, undoable};
 use crate::next::interpose;
 use crate::spans;
+use crate::support::keeping_errno;
 use crate::undo::Change;
 
 /// The kernel refuses a path that has this many bytes before its zero.
@@ -96,7 +97,39 @@ unsafe fn hard_linking(
     }
 }
 
+/// Tells the undo log of a name that the C library has chosen and made. If that fails, it takes it away.
+///
+/// # Safety
+/// `name` must be a C string.
+unsafe fn is_noted(kind: FileUse, name: usize) -> bool {
+    let change = Change { has_made: true, ..kind.into() };
+    // SAFETY: the caller's promise.
+    unsafe {
+        let is_noted = reachable(name, |name| undoable(change, HERE, name, || 0)) == 0;
+        let flags = if kind == FileUse::MakeFolder { libc::AT_REMOVEDIR } else { 0 };
+        if !is_noted {
+            keeping_errno(|| libc::syscall(libc::SYS_unlinkat, HERE, name, flags));
+        }
+        is_noted
+    }
+}
+
 interpose! {
+    ["mkdtemp"] next(name: usize) -> usize {
+        Some(next(name)).filter(|&it| it != 0 && is_noted(FileUse::MakeFolder, name)).unwrap_or(0)
+    }
+    [
+        "mkstemp", "mkstemp64", "mkostemp", "mkostemp64", "mkstemps", "mkstemps64", "mkostemps",
+        "mkostemps64"
+    ]
+    next(name: usize, b: usize, c: usize) -> c_int {
+        let file = next(name, b, c);
+        if file >= 0 && !is_noted(FileUse::Create, name) {
+            keeping_errno(|| libc::syscall(libc::SYS_close, file));
+            return -1;
+        }
+        file
+    }
     [
         "opendir", "chdir", "chmod", "chown", "lchown", "mkfifo", "statvfs", "statvfs64"
     ]

@@ -28,11 +28,13 @@ pub struct Change {
     pub links: bool,
     /// Whether it opens the file to read as well, so that the program may never write to it.
     pub may_only_read: bool,
+    /// Whether it has made the name already, since only the call itself could choose one.
+    pub has_made: bool,
 }
 
 impl Change {
     pub fn new(kind: FileUse, makes: bool) -> Self {
-        Self { kind, makes, links: false, may_only_read: false }
+        Self { kind, makes, links: false, may_only_read: false, has_made: false }
     }
 
     /// That of the old name of a hard link.
@@ -216,6 +218,7 @@ pub fn save(
 ) -> Result<Option<Claim>> {
     let mut real = [0; PATH_BYTES];
     let Some(found) = resolve(change, place, &mut real) else { return Ok(None) };
+    let found = found.filter(|_| !change.has_made);
     let (kind, real) = (change.kind, until_zero(&real));
     let takes_name = matches!(kind, FileUse::Remove | FileUse::Move | FileUse::Replace);
     let was = match (found.map(|it| it.st_mode & S_IFMT), kind) {
@@ -264,6 +267,36 @@ pub fn save(
         };
         warn_in_parts(&[b"NotRepeatable: ", real.to_bytes(), why]);
     })
+}
+
+/// Leaves zeros out. To ask where the holes are would move a position that the program may be using.
+#[inline(never)]
+fn copy_sparsely(from: c_int, to: &Descriptor, len: i64) -> Result<()> {
+    const ROOM_BYTES: usize = 1 << 20;
+    const BLOCK_BYTES: usize = 64 << 10;
+    let room = crate::mapping::map(ROOM_BYTES, -1).ok_or_else(Error::last_os_error)?;
+    // SAFETY: the room is this call's own, and every call stays within it.
+    unsafe {
+        let copy = || {
+            let mut at = 0;
+            while let read @ 1.. = checked(syscall(libc::SYS_pread64, from, room, ROOM_BYTES, at))?
+            {
+                for block in std::slice::from_raw_parts(room, read).chunks(BLOCK_BYTES) {
+                    let has_data = block.iter().fold(0, |all, it| all | it) != 0;
+                    let write =
+                        || syscall(libc::SYS_pwrite64, to.0, block.as_ptr(), block.len(), at);
+                    if has_data && checked(write())? < block.len() {
+                        return Err(Error::from_raw_os_error(libc::ENOSPC));
+                    }
+                    at += block.len();
+                }
+            }
+            checked(syscall(libc::SYS_ftruncate, to.0, len)).map(drop)
+        };
+        let copied = copy();
+        syscall(libc::SYS_munmap, room, ROOM_BYTES);
+        copied
+    }
 }
 
 struct Log {
@@ -452,7 +485,12 @@ impl Log {
             let (part, mut offset) = (part.text().as_ptr(), 0i64);
             let mut fill = || {
                 // Some file systems can share the blocks. Another rank may finish its copy first.
-                if syscall(libc::SYS_ioctl, to.0, libc::FICLONE, from) != 0 {
+                let is_cloned = syscall(libc::SYS_ioctl, to.0, libc::FICLONE, from) == 0;
+                let sparse =
+                    describe(from, c"".as_ptr()).filter(|it| it.st_blocks * 512 < it.st_size);
+                if let Some(file) = sparse.filter(|_| !is_cloned) {
+                    copy_sparsely(from, &to, file.st_size)?;
+                } else if !is_cloned {
                     let mut send = || {
                         checked(syscall(
                             libc::SYS_sendfile,

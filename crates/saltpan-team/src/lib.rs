@@ -9,8 +9,10 @@
 //! so for files. A restart must also read the same (`overtaking`, `pins`, `inputs`, `lookups`, `input_files`, `looks`), enter the same loops
 //! (`trail`), find the same arrays (`targets`), and have the same [`Variables`].
 
+mod aside;
 mod channel;
 mod checkpoint;
+mod early_undo;
 mod environment;
 mod exit;
 mod fence;
@@ -41,6 +43,7 @@ pub use saltpan_proto::team::{Element, Number, Reduction};
 
 use self::channel::Channel;
 pub use self::checkpoint::{MAX_STATE_BYTES, State};
+pub use self::early_undo::undo_before_start;
 use self::environment::Origin;
 pub use self::environment::{
     Restarts, asks_for_restarts, check_requeue, may_restart, passed_on, rank_variables, slurm_step,

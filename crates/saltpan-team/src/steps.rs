@@ -249,12 +249,9 @@ impl Steps {
             self.commit(pool, &pool.batch()?.into())?;
         }
         if let Some(aside) = undo.roll_back(steps).map_err(|it| Reason::NotRepeatable.error(it))? {
-            let said = format!(
-                "the job's files are as its last commit left them; {aside:?} has what was undone"
-            );
-            self.warn(0, &said);
+            self.warn(0, &crate::undo::put_back(&aside));
         }
-        steps.checked_sub(1).inspect(|&committed| undo.discard(committed));
+        undo.discard_before(steps);
         Ok(undone)
     }
 

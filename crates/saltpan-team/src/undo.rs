@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
-use std::io::{BufRead, BufReader, Result, Seek, SeekFrom};
+use std::io::{BufRead, BufReader, Result};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -18,12 +18,18 @@ use rustix::fs::{self, Access, AtFlags, FileType, Gid, Mode, OFlags, Timespec, T
 use saltpan_client::{ArrayId, PoolId};
 use saltpan_proto::preload::{UNDO_PREFIX, Was};
 
+use crate::aside::{Aside, copy_sparsely, lacks_room};
 use crate::file_log::unlogged;
 
 /// Where a job that starts here keeps its undo logs: the working folder, or home if that is read-only.
 pub(crate) fn base() -> PathBuf {
     let here = std::env::current_dir().ok().filter(|it| fs::access(it, Access::WRITE_OK).is_ok());
     here.or_else(std::env::home_dir).unwrap_or_default()
+}
+
+/// What to say once files have been put back.
+pub(crate) fn put_back(aside: &Path) -> String {
+    format!("the job's files are as its last commit left them; {aside:?} has what was undone")
 }
 
 /// The undo logs of one job.
@@ -65,8 +71,40 @@ impl UndoLogs {
         }
     }
 
-    /// Undoes them. Gives the folder of what it has set aside, if there is any.
+    /// The counts of steps that have a log.
+    fn all(&self) -> Vec<u64> {
+        let prefix = format!("{UNDO_PREFIX}{}-", self.job);
+        let steps = |it: PathBuf| it.file_name()?.to_str()?.strip_prefix(&prefix)?.parse().ok();
+        entries(&self.base).unwrap_or_default().into_iter().filter_map(steps).collect()
+    }
+
+    /// A crash may have come between a commit and the end of its log.
+    pub fn discard_before(&self, steps: u64) {
+        self.all().into_iter().filter(|&it| it < steps).for_each(|it| self.discard(it));
+    }
+
+    /// The job's logs that do not have this attempt's mark.
+    pub fn unseen_by(&self, attempt: u64) -> Vec<PathBuf> {
+        let is_unseen = |log: &PathBuf| !log.join(format!("{attempt}.seen")).is_symlink();
+        self.all().into_iter().filter_map(|it| self.folder(it)).filter(is_unseen).collect()
+    }
+
+    /// A log keeps its date, which the files that it puts back are given.
+    pub fn mark_seen(&self, attempt: u64) {
+        for log in self.unseen_by(attempt) {
+            let then = log.metadata();
+            let _ = fs::symlink(".", log.join(format!("{attempt}.seen")));
+            then.iter().for_each(|then| backdate(&log, then));
+        }
+    }
+
+    /// Undoes them, and ends the log. Gives the folder of what it has set aside, if there is any.
     pub fn roll_back(&self, steps: u64) -> std::result::Result<Option<PathBuf>, String> {
+        self.put_back(steps).inspect(|_| self.discard(steps))
+    }
+
+    /// Likewise, but the log stays.
+    pub fn put_back(&self, steps: u64) -> std::result::Result<Option<PathBuf>, String> {
         let Some(log) = self.folder(steps) else { return Ok(None) };
         let failed = |path: &Path, error| {
             format!(
@@ -87,7 +125,6 @@ impl UndoLogs {
         }
         let changed = notes.iter().flat_map(|it| it.path.ancestors().take(2));
         changed.for_each(|path| backdate(path, &then));
-        self.discard(steps);
         Ok(aside.exists().then_some(aside))
     }
 }
@@ -98,7 +135,7 @@ fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
     entries.map(|it| Ok(path(it?))).collect()
 }
 
-fn open(path: &Path, flags: OFlags, mode: u32) -> Result<File> {
+pub(crate) fn open(path: &Path, flags: OFlags, mode: u32) -> Result<File> {
     Ok(fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(mode))?.into())
 }
 
@@ -182,7 +219,17 @@ impl Note {
             }
             return Ok(());
         }
-        if is_same != Some(true) {
+        // An earlier rollback may have made the file again from the copy.
+        let is_remade = || match &copy {
+            Some(copy) if link.is_none() || copy.metadata().is_ok_and(|it| it.nlink() > 1) => {
+                self.path
+                    .symlink_metadata()
+                    .is_ok_and(|it| (it.mode(), it.gid()) == (self.mode, self.group))
+                    && are_equal(copy, &self.path).unwrap_or(false)
+            }
+            _ => false,
+        };
+        if is_same != Some(true) && !is_remade() {
             // If the log has neither, it was not this job that took the file away.
             if link.is_none() && copy.is_none() {
                 return Ok(());
@@ -197,37 +244,57 @@ impl Note {
         if let Some(copy) = copy
             && !are_equal(&copy, &self.path)?
         {
-            aside.copy_from(0)?;
-            let mut file = self.open_to_write(OFlags::TRUNC)?;
-            std::io::copy(&mut open(&copy, OFlags::RDONLY, 0)?, &mut file)?;
-            file.sync_data()?;
+            match aside.copy_from(0) {
+                // The log's copy takes the name, which needs no room.
+                Err(error)
+                    if lacks_room(&error)
+                        && self.path.metadata()?.nlink() == 1 + u64::from(link.is_some()) =>
+                {
+                    self.give_rights(&open(&copy, OFlags::RDONLY, 0)?);
+                    aside.take()?;
+                    fs::link(&copy, &self.path)?;
+                }
+                copied => {
+                    let file = copied.and_then(|()| self.open_to_write())?;
+                    fs::ftruncate(&file, 0)?;
+                    copy_sparsely(&copy, 0, &file)?;
+                    file.sync_data()?;
+                }
+            }
         }
         if self.path.symlink_metadata()?.len() > self.bytes {
-            aside.copy_from(self.bytes)?;
-            let file = self.open_to_write(OFlags::empty())?;
+            let file = self.open_to_write()?;
+            match aside.copy_from(self.bytes) {
+                Err(error) if lacks_room(&error) => aside.move_from(&file, self.bytes)?,
+                copied => copied?,
+            }
             fs::ftruncate(&file, self.bytes)?;
             file.sync_data()?;
         }
         Ok(())
     }
 
-    /// Makes the file again. If it cannot have its group, no other group gets that one's rights.
     fn make_from(&self, copy: &Path) -> Result<()> {
-        let mut file = open(&self.path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, 0o600)?;
-        std::io::copy(&mut open(copy, OFlags::RDONLY, 0)?, &mut file)?;
-        let has_group = fs::fchown(&file, None, Some(Gid::from_raw(self.group))).is_ok();
-        let mode = self.mode & if has_group { 0o777 } else { 0o707 };
-        // Some file systems have no modes.
-        let _ = fs::fchmod(&file, Mode::from_raw_mode(mode));
+        let file = open(&self.path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, 0o600)?;
+        copy_sparsely(copy, 0, &file)?;
+        self.give_rights(&file);
         file.sync_all()
     }
 
+    /// If a file cannot have the old group, no other group gets that one's rights.
+    fn give_rights(&self, file: &File) {
+        let has_group = fs::fchown(file, None, Some(Gid::from_raw(self.group))).is_ok();
+        let mode = self.mode & if has_group { 0o777 } else { 0o707 };
+        // Some file systems have no modes.
+        let _ = fs::fchmod(file, Mode::from_raw_mode(mode));
+    }
+
     /// The step may have made the file read-only after it wrote to it.
-    fn open_to_write(&self, flags: OFlags) -> Result<File> {
+    fn open_to_write(&self) -> Result<File> {
         if fs::access(&self.path, Access::WRITE_OK).is_err() {
             let _ = fs::chmod(&self.path, Mode::from_raw_mode(self.mode));
         }
-        open(&self.path, OFlags::WRONLY | flags, 0)
+        open(&self.path, OFlags::WRONLY, 0)
     }
 }
 
@@ -260,49 +327,5 @@ fn are_equal(a: &Path, b: &Path) -> Result<bool> {
         }
         a.consume(len);
         b.consume(len);
-    }
-}
-
-/// Where one file's undone bytes go.
-struct Aside<'a> {
-    folder: &'a Path,
-    number: usize,
-    path: &'a Path,
-}
-
-impl Aside<'_> {
-    fn place(&self) -> Result<PathBuf> {
-        let folder = self.folder.join(self.number.to_string());
-        for it in [self.folder, &folder].into_iter().filter(|it| !it.exists()) {
-            fs::mkdir(it, Mode::RWXU)?;
-        }
-        Ok(folder.join(self.path.file_name().unwrap_or_default()))
-    }
-
-    /// Moves the file, link or folder away.
-    fn take(&self) -> Result<()> {
-        match fs::rename(self.path, self.place()?) {
-            // It stays on its own file system.
-            Err(rustix::io::Errno::XDEV) => {
-                let mut name = self.folder.file_name().unwrap_or_default().to_owned();
-                name.push(format!("-{}", self.number));
-                let beside = self.path.with_file_name(name);
-                fs::rename(self.path, &beside)?;
-                Ok(fs::symlink(beside, self.place()?)?)
-            }
-            moved => Ok(moved?),
-        }
-    }
-
-    fn copy_from(&self, offset: u64) -> Result<()> {
-        let mut from = open(self.path, OFlags::RDONLY, 0)?;
-        if from.metadata()?.len() > offset {
-            let mut place = self.place()?.into_os_string();
-            place.push(format!(".from-{offset}"));
-            let mut to = open(place.as_ref(), OFlags::WRONLY | OFlags::CREATE, 0o600)?;
-            from.seek(SeekFrom::Start(offset))?;
-            std::io::copy(&mut from, &mut to)?;
-        }
-        Ok(())
     }
 }

@@ -25,6 +25,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use rustix::process::Signal;
+use saltpan_client::Pool;
+use saltpan_proto::NodeId;
 use saltpan_proto::job::MAX_LABEL_CHARS;
 use saltpan_proto::team::MAX_RANKS;
 use saltpan_team as team;
@@ -35,6 +37,7 @@ pub use self::guest::run_task;
 use self::launch::Launch;
 pub use self::ranks::become_rank;
 use crate::exit::JobFailed;
+use crate::standin::StandIns;
 use crate::target::Target;
 
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -125,6 +128,16 @@ pub fn run(target: &Target, mut args: RunArgs) -> Result<()> {
     stop(&agents, Signal::TERM);
     job.output.finish();
     ended
+}
+
+/// For a rank: has a restart's files put back before its command runs.
+pub fn undo_before_start(target: &Target, stand_in: Option<NodeId>) -> Result<()> {
+    let socket = |node| StandIns::open_one(target.dir()?, node).map(|it| it.1.socket);
+    let connect = || match stand_in.and_then(|node| socket(node).ok()) {
+        Some(socket) => Pool::connect_socket(socket),
+        None => Pool::connect(),
+    };
+    Ok(team::undo_before_start(connect)?)
 }
 
 /// Returns once the job has ended, or this launcher's part in it has.

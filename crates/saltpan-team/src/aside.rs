@@ -1,0 +1,110 @@
+//! Keeps what a rollback takes out of files, in case someone else wrote it, even on a disk that is full.
+
+use std::fs::File;
+use std::io::{Error, ErrorKind, Read, Result, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{self, Mode, OFlags};
+use rustix::io::Errno;
+
+use crate::undo::open;
+
+/// On a full disk, bytes are set aside in files of this size.
+const PIECE_BYTES: u64 = 1 << 20;
+
+pub(crate) fn lacks_room(error: &Error) -> bool {
+    matches!(
+        error.kind(),
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge
+    )
+}
+
+/// Copies a file's bytes from an offset on into an empty one. Holes stay holes.
+pub(crate) fn copy_sparsely(from: &Path, offset: u64, mut to: &File) -> Result<()> {
+    let (mut from, mut at) = (open(from, OFlags::RDONLY, 0)?, offset);
+    loop {
+        let start = match fs::seek(&from, fs::SeekFrom::Data(at)) {
+            Err(Errno::NXIO) => break,
+            start => start?,
+        };
+        at = fs::seek(&from, fs::SeekFrom::Hole(start))?;
+        from.seek(SeekFrom::Start(start))?;
+        to.seek(SeekFrom::Start(start - offset))?;
+        std::io::copy(&mut (&from).take(at - start), &mut to)?;
+    }
+    Ok(fs::ftruncate(to, from.metadata()?.len().saturating_sub(offset))?)
+}
+
+/// Where one file's undone bytes go.
+pub(crate) struct Aside<'a> {
+    pub folder: &'a Path,
+    pub number: usize,
+    pub path: &'a Path,
+}
+
+impl Aside<'_> {
+    fn place(&self) -> Result<PathBuf> {
+        let folder = self.folder.join(self.number.to_string());
+        for it in [self.folder, &folder].into_iter().filter(|it| !it.exists()) {
+            fs::mkdir(it, Mode::RWXU)?;
+        }
+        Ok(folder.join(self.path.file_name().unwrap_or_default()))
+    }
+
+    /// Moves the file, link or folder away.
+    pub fn take(&self) -> Result<()> {
+        match fs::rename(self.path, self.place()?) {
+            // It stays on its own file system.
+            Err(Errno::XDEV) => {
+                let mut name = self.folder.file_name().unwrap_or_default().to_owned();
+                name.push(format!("-{}", self.number));
+                let beside = self.path.with_file_name(name);
+                fs::rename(self.path, &beside)?;
+                Ok(fs::symlink(beside, self.place()?)?)
+            }
+            moved => Ok(moved?),
+        }
+    }
+
+    fn place_from(&self, offset: u64) -> Result<PathBuf> {
+        let mut place = self.place()?.into_os_string();
+        place.push(format!(".from-{offset}"));
+        Ok(place.into())
+    }
+
+    fn create(place: &Path) -> Result<File> {
+        open(place, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC, 0o600)
+    }
+
+    /// Copies the file's bytes from an offset on. If it fails, it leaves no part of them.
+    pub fn copy_from(&self, offset: u64) -> Result<()> {
+        if self.path.metadata()?.len() <= offset {
+            return Ok(());
+        }
+        let place = self.place_from(offset)?;
+        copy_sparsely(self.path, offset, &Self::create(&place)?)
+            .inspect_err(|_| _ = fs::unlink(&place))
+    }
+
+    /// Moves them instead, from the end, so that each piece makes its own room. `file` writes the file.
+    pub fn move_from(&self, file: &File, offset: u64) -> Result<()> {
+        let (from, mut end) = (open(self.path, OFlags::RDONLY, 0)?, file.metadata()?.len());
+        while end > offset {
+            let start = ((end - 1) / PIECE_BYTES * PIECE_BYTES).max(offset);
+            let mut piece = vec![0; (end - start) as usize];
+            from.read_exact_at(&mut piece, start)?;
+            let keep = || {
+                let place = self.place_from(start)?;
+                Self::create(&place)?.write_all(&piece).inspect_err(|_| _ = fs::unlink(&place))
+            };
+            let is_kept = keep().is_ok();
+            fs::ftruncate(file, start)?;
+            if !is_kept {
+                keep().inspect_err(|_| _ = file.write_all_at(&piece, start))?;
+            }
+            end = start;
+        }
+        Ok(())
+    }
+}
