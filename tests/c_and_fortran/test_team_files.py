@@ -157,3 +157,34 @@ def test_long_messages_arrive_whole_within_a_nodes_memory(start_pool, public_dir
     """
     with launched(start_pool(5), 4, built(public_dir, body)) as job:
         job.finish()
+
+
+def test_an_input_that_a_step_died_of_can_be_corrected(stand_ins, public_dir):
+    """UND7. Fortran opens it to read and write."""
+    body = """
+        call saltpan_once(team)
+        do while (saltpan_next_step(team, step))
+          open (10, file="table")
+          read (10, *) step
+          close (10)
+        end do
+    """
+    program, name, statuses = built(public_dir, body), secrets.token_hex(4), []
+    for text in "a mistake\n", "7\n":
+        (public_dir / "table").write_text(text)
+        with restartable(stand_ins, 1, program, "--name", name) as job:
+            statuses.append(failure(job)[0])
+    assert statuses == [2, 0]
+
+
+def test_a_step_may_not_make_the_restart_file_that_was_inquired_for(stand_ins, public_dir):
+    """RUN21."""
+    body = """
+        inquire (file="restart", exist=may_go_on)
+        call saltpan_once(team)
+        do while (saltpan_next_step(team, step))
+          open (10, file="restart")
+          close (10)
+        end do
+    """
+    assert_refused_at_once(stand_ins, built(public_dir, body), "has looked for")

@@ -42,9 +42,9 @@ def here(tmp_path, monkeypatch) -> Path:
     return tmp_path
 
 
-def built(library, body: str) -> list[str]:
+def built(library, body: str, *flags: str) -> list[str]:
     Path("job.c").write_text(PROGRAM.format(body=body))
-    subprocess.run([library.cc, "job.c", "-o", "job"], check=True)
+    subprocess.run([library.cc, "job.c", *flags, "-o", "job"], check=True)
     return ["./job"]
 
 
@@ -161,3 +161,27 @@ def test_veros_restarts_to_the_bit(stand_ins, pool):
         pool.move("veros", "restarted" if options else "straight")
     assert pool.open("straight/u")[:].any()
     stand_ins.command("diff", "straight", "restarted")
+
+
+@FORTRAN
+def test_what_mpi_io_wrote_in_place_is_undone(stand_ins, here, library):
+    """It opens the file to read and write, and each library has its own way to write."""
+    (here / "counts").write_bytes(bytes(2))
+    body = """
+        saltpan_pool *pool; saltpan_team *team; int64_t step; MPI_File f; MPI_Request r; char n;
+        if (saltpan_connect(&pool) || saltpan_team_join(pool, &team)) return 3;
+        if (saltpan_declare_restartable(team) || saltpan_steps(team, 3)) return 3;
+        while (saltpan_next_step(team, &step) ? exit(3), 0 : step >= 0) {
+            MPI_File_open(MPI_COMM_WORLD, "counts", MPI_MODE_RDWR, MPI_INFO_NULL, &f);
+            MPI_File_read_at(f, rank, &n, 1, MPI_CHAR, MPI_STATUS_IGNORE);
+            n++;
+            MPI_File_iwrite_at(f, rank, &n, 1, MPI_CHAR, &r);
+            MPI_Wait(&r, MPI_STATUS_IGNORE);
+            MPI_File_close(&f);
+        }
+    """
+    flags = subprocess.check_output([COMMAND, "flags"], text=True).split()
+    program = built(library, body, "-include", "saltpan.h", *flags)
+    with restartable(stand_ins, 2, program, "--restart-every", 1, *by(library)) as job:
+        assert failure(job)[0] == 0
+    assert (here / "counts").read_bytes() == b"\3\3"
