@@ -420,6 +420,18 @@ def test_every_ranks_script_finds_the_files_put_back(stand_ins, here):
     assert [run(stand_ins, name, command, 3, DIE=it) for it in ("1", "")] == [1, 0]
 
 
+def test_a_script_may_work_in_a_folder_that_has_been_put_back(stand_ins, here):
+    (here / "work").mkdir()
+    script = 'cd work && "$@" && cd .. && mv work/out . && rmdir work && [ -z "$DIE" ]'
+    code = """
+        for step in team.once(): pass
+        Path("out").write_text("x")
+    """
+    command, name = ["sh", "-c", script, "-", *python(code)], secrets.token_hex(4)
+    assert [run(stand_ins, name, command, DIE=it) for it in ("1", "")] == [1, 0]
+    assert (here / "out").read_text() == "x"
+
+
 def requeued(stand_ins, command: list[str], times: int) -> list[subprocess.CompletedProcess[str]]:
     """Runs a job as Slurm would, with no launcher. `DIE` is set in its first run."""
     job = {"SLURM_JOB_ID": str(secrets.randbits(31)), "SALTPAN_RESTARTABLE": "1"}

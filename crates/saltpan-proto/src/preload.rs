@@ -127,7 +127,8 @@ pub const UNDO_BASE_OFFSET: usize = 256;
 /// It counts only while there is a `*.THREAD.by` of the same stem: a call that fails takes its own away.
 /// `DEVICE-INODE.link` is a hard link to a file that has lost its name, and `DEVICE-INODE.copy` a copy of
 /// one that may have been overwritten, or could not be linked. `INODE.own` marks a folder that the step has
-/// made and moved, and `*.seen` an attempt that has rolled it back before its ranks' start. Only the preloaded library reads the rest: `*.from` has the name that a hard link was
+/// made and moved, `INODE.remade` one that a rollback has made again, and `*.seen` an attempt that has
+/// rolled back before its ranks' start. Only the preloaded library reads the rest: `*.from` has the name that a hard link was
 /// made from, `*.len` the first length of a file with several names, and `*.gone` a removed folder.
 pub const UNDO_PREFIX: &str = ".saltpan-undo-";
 

@@ -124,7 +124,7 @@ impl UndoLogs {
             note.undo(&log, &aside).map_err(|error| failed(&note.path, error))?;
         }
         let changed = notes.iter().flat_map(|it| it.path.ancestors().take(2));
-        changed.for_each(|path| backdate(path, &then));
+        changed.chain([&*log]).for_each(|path| backdate(path, &then));
         Ok(aside.exists().then_some(aside))
     }
 }
@@ -191,13 +191,17 @@ impl Note {
                 && !(it.is_dir() && log.join(format!("{}.own", self.inode)).is_symlink())
         };
         let is_same = now.as_ref().map(is_same);
+        // A rank may be working in the folder that an earlier rollback has made.
+        let remade = |folder: &Metadata| log.join(format!("{}.remade", folder.ino()));
         match (self.was, &now) {
+            (Was::Folder, Some(now)) if now.is_dir() && remade(now).is_symlink() => return Ok(()),
             (Was::Nothing, Some(_)) => aside.take()?,
             // It stays if it has others' files.
             (Was::NoFolder, Some(_)) => _ = fs::rmdir(&self.path),
             (Was::Folder, _) if is_same != Some(true) => {
                 now.map(|_| aside.take()).transpose()?;
                 fs::mkdir(&self.path, Mode::from_raw_mode(self.mode))?;
+                fs::symlink(".", remade(&self.path.symlink_metadata()?))?;
             }
             (Was::File, _) => self.restore(log, is_same, aside)?,
             _ => return Ok(()),
