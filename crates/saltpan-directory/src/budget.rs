@@ -139,9 +139,9 @@ pub fn first_allowance(command: &Command) -> u64 {
             (joint.requesters.len() + 1) as u64 * (joint.ranges.len() as u64 + 8) * RANGE_STEPS
         }
         Command::JointCommit(joint) => {
-            // As if no two of its tiles lay side by side.
-            let tiles = joint.writes.iter().map(|write| write.tiles.len() + 8).sum::<usize>();
-            record(0, &joint.series) + (tiles + joint.txns.len()) as u64 * 16 * TILE_STEPS
+            // Enough if its tiles make a few mosaics in each array, and otherwise the next one is.
+            let tiles = joint.writes.iter().map(|write| write.tiles.len() + 128).sum::<usize>();
+            record(0, &joint.series) + (tiles + 2 * joint.txns.len()) as u64 * 2 * TILE_STEPS
         }
         Command::Remap(remap) => record(remap.pieces.len() + 1024, &remap.series),
         Command::Catalog { change, .. } => steps_to_change(change),

@@ -14,7 +14,7 @@ use crate::pool::{Node, Pool, begin, create, user};
 
 const RANKS: usize = 90;
 /// So many that the leader logs one request at a time.
-const RANGES: usize = 7500;
+const RANGES: usize = 15_000;
 
 /// Has every rank begin at once, on disks that take 0.2 s a call.
 async fn begin_all(pool: &Pool, nodes: &[Node]) -> Vec<Result<()>> {
@@ -65,7 +65,6 @@ fn begins_that_have_waited_long_fail_once_the_directory_has_no_quorum() {
 }
 
 #[test]
-#[should_panic(expected = "a barrier's commit failed")] // Known issue KN24.
 fn every_commit_of_a_barrier_succeeds_at_an_overloaded_directory() {
     const RUNS: usize = 12_000;
     World::run(0, async |world| {

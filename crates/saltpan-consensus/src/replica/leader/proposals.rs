@@ -4,6 +4,9 @@
 //! *window*: its entries that are logged and not yet applied may be expected to take only so long.
 //! A caller gets one window for each round trip to the voters, so the window grows with a slow one.
 //! Nothing else holds a caller back, so a barrier's commits get all the time that others leave.
+//!
+//! What an entry will take is expected from its allowance, and from how long the caller's last ones
+//! took. Only the allowance is a bound, so the windows have a limit in steps as well.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -14,9 +17,12 @@ use crate::replica::fair_queue::FairQueue;
 
 const LEAST_WINDOW: Duration = Duration::from_millis(15);
 const MOST_WINDOW: Duration = Duration::from_millis(500);
-/// The window of a caller who has been cheap so far: about a thousand small commands. A larger entry
+/// The window of a caller who has not been measured: about a thousand small commands. A larger entry
 /// goes alone, and one such at a time for all callers.
 const WINDOW_STEPS: u64 = 2 << 20;
+/// What all callers together may have beyond that, for each [`LEAST_WINDOW`] of the round trip. It is
+/// the allowance of the largest entry, so one who turns costly holds others up no longer than that would.
+const SHARED_STEPS: u64 = 16 << 20;
 
 /// What a command may cost.
 #[derive(Clone, Copy)]
@@ -29,6 +35,8 @@ pub(super) struct Charge {
 #[derive(Default)]
 struct Load {
     unapplied_steps: u64,
+    /// Whether those are of one entry that is larger than [`WINDOW_STEPS`].
+    has_large: bool,
     /// The allowances of its latest entries, and how long those took to apply.
     recent_steps: u64,
     recent_time: Duration,
@@ -37,7 +45,12 @@ struct Load {
 impl Load {
     fn window_steps(&self, window: Duration) -> u64 {
         let steps = self.recent_steps as f64 * window.div_duration_f64(self.recent_time);
-        if self.recent_time > window { (steps as u64).min(WINDOW_STEPS) } else { WINDOW_STEPS }
+        if self.recent_time > window { steps as u64 } else { (steps as u64).max(WINDOW_STEPS) }
+    }
+
+    /// What it has of [`SHARED_STEPS`].
+    fn shared_steps(&self) -> u64 {
+        if self.has_large { 0 } else { self.unapplied_steps.saturating_sub(WINDOW_STEPS) }
     }
 }
 
@@ -71,6 +84,8 @@ pub(super) struct Proposals<T> {
     loads: BTreeMap<Caller, Load>,
     round_trip: RoundTrip,
     is_large_unapplied: bool,
+    /// The sum of the loads' [`Load::shared_steps`].
+    shared_steps: u64,
     /// For each caller who has a large proposal in `queue`, its later ones. They enter one at a
     /// time, so that its small proposals do not wait for them all.
     later_large: BTreeMap<Caller, VecDeque<(u64, T)>>,
@@ -83,6 +98,7 @@ impl<T> Default for Proposals<T> {
             loads: BTreeMap::new(),
             round_trip: RoundTrip::default(),
             is_large_unapplied: false,
+            shared_steps: 0,
             later_large: BTreeMap::new(),
         }
     }
@@ -109,17 +125,26 @@ impl<T> Proposals<T> {
     /// A proposal to log now. [`Self::handle_applied`] must follow, whatever becomes of it.
     pub fn poll(&mut self, now: Duration) -> Option<(Charge, T)> {
         let window = self.round_trip.smoothed.max(LEAST_WINDOW);
+        let most_shared = SHARED_STEPS as f64 * window.div_duration_f64(LEAST_WINDOW);
+        let spare_steps = (most_shared as u64).saturating_sub(self.shared_steps);
         let may_go = |caller, &(allowance, _): &(u64, T)| match self.loads.get(&caller) {
             Some(load) if load.unapplied_steps > 0 => {
-                load.unapplied_steps + allowance <= load.window_steps(window)
+                let most = WINDOW_STEPS + load.shared_steps() + spare_steps;
+                allowance <= WINDOW_STEPS
+                    && !load.has_large
+                    && load.unapplied_steps + allowance <= load.window_steps(window).min(most)
             }
             _ => allowance <= WINDOW_STEPS || !self.is_large_unapplied,
         };
         let (caller, (allowance, proposal)) = self.queue.pop(now, may_go)?;
         self.queue.charge(caller, allowance);
         self.round_trip.handle_logged(now);
-        self.loads.entry(caller).or_default().unapplied_steps += allowance;
-        if allowance > WINDOW_STEPS {
+        let load = self.loads.entry(caller).or_default();
+        self.shared_steps -= load.shared_steps();
+        load.unapplied_steps += allowance;
+        load.has_large = allowance > WINDOW_STEPS;
+        self.shared_steps += load.shared_steps();
+        if load.has_large {
             self.is_large_unapplied = true;
             self.queue_next_large(caller);
         }
@@ -129,7 +154,10 @@ impl<T> Proposals<T> {
     pub fn handle_applied(&mut self, now: Duration, charge: Charge, took: Duration) {
         self.round_trip.handle_applied(now, took);
         let load = self.loads.entry(charge.caller).or_default();
+        self.shared_steps -= load.shared_steps();
         load.unapplied_steps -= charge.allowance;
+        load.has_large = false;
+        self.shared_steps += load.shared_steps();
         if load.recent_steps > WINDOW_STEPS {
             (load.recent_steps, load.recent_time) = (load.recent_steps / 2, load.recent_time / 2);
         }
@@ -181,7 +209,7 @@ mod tests {
         };
         assert_eq!(window_after(Duration::from_micros(10)), 1024);
         assert!((90..=110).contains(&window_after(Duration::from_micros(150))));
-        assert_eq!(window_after(Duration::from_micros(10)), 1024);
+        assert!((1490..=1500).contains(&window_after(Duration::from_micros(10))));
     }
 
     #[test]
@@ -205,6 +233,31 @@ mod tests {
         assert!((14..=15).contains(&windows_after(2)));
         assert!((290..=300).contains(&windows_after(300)));
         assert!((14..=15).contains(&windows_after(2)));
+    }
+
+    /// How many entries with this allowance, which each take so long, these callers come to have in the log.
+    fn logged_at_once(callers: u32, allowance: u64, each: Duration) -> u64 {
+        let (mut proposals, mut logged) = (Proposals::default(), Vec::new());
+        for _ in 0..8 {
+            for caller in (0..callers).cycle().take(1000).map(Caller::User) {
+                proposals.push(Charge { caller, allowance }, ());
+            }
+            logged = std::iter::from_fn(|| proposals.poll(Duration::ZERO)).collect();
+            logged.iter().for_each(|it| proposals.handle_applied(Duration::ZERO, it.0, each));
+        }
+        logged.len() as u64
+    }
+
+    #[test]
+    fn entries_that_use_little_of_their_allowances_get_a_window_of_time() {
+        assert!((29..=30).contains(&logged_at_once(1, 256 << 10, LEAST_WINDOW / 30)));
+    }
+
+    #[test]
+    fn callers_who_have_been_cheap_share_a_bound_on_what_they_could_cost() {
+        let steps = |callers| logged_at_once(callers, 256 << 10, Duration::ZERO) * (256 << 10);
+        assert_eq!([1, 3].map(steps), [1, 3].map(|callers| callers * WINDOW_STEPS + SHARED_STEPS));
+        assert_eq!(logged_at_once(3, 2 * WINDOW_STEPS, Duration::ZERO), 1);
     }
 
     #[test]
