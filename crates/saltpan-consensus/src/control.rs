@@ -9,6 +9,7 @@ use saltpan_directory::first_allowance;
 use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, HeartbeatReply, Member, Membership, NodeState, Query,
 };
+use saltpan_proto::planted::Bug;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::{Error, Incarnation, NodeId, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
@@ -182,7 +183,34 @@ impl Control {
             }
             (query, _) => query,
         };
-        self.query(query, fresh, Duration::ZERO, within.into()).await
+        let reader = match fresh {
+            // Only the leader knows who holds old versions.
+            Freshness::AtLeast(version) if query != Query::Status => self.reader_with(version),
+            _ => None,
+        };
+        self.query(query, (fresh, reader), Duration::ZERO, within.into()).await
+    }
+
+    /// As [`ask`](Self::ask), for a question whose answer is much work. A follower gives it, once it has
+    /// caught up. For the newest answer that takes one more round trip, to get the leader's read index.
+    pub async fn ask_follower(
+        &self,
+        query: Query,
+        fresh: Freshness,
+        within: impl Into<Timeout>,
+    ) -> Result<Answer> {
+        let (started, within) = (Instant::now(), within.into());
+        let version = match fresh {
+            Freshness::AtLeast(version) => version,
+            Freshness::Newest if Bug::NoReadIndex.is_planted() => Version(0),
+            Freshness::Newest => match self.ask(Query::Version, fresh, within).await? {
+                Answer::Version(version) => version,
+                _ => return Err(mismatch()),
+            },
+        };
+        let reader = self.readers.lock().choose_any(&self.shared);
+        let fresh = Freshness::AtLeast(version);
+        self.query(query, (fresh, reader), Duration::ZERO, within.since(started)).await
     }
 
     /// As [`ask`](Self::ask), but the voter holds the question for up to a second while its answer
@@ -195,7 +223,8 @@ impl Control {
     ) -> Result<Answer> {
         let within = within.into();
         let (fresh, hold) = (Freshness::AtLeast(at_least), MAX_HOLD.min(within.least() / 2));
-        Caller::of_this_task().waiting().run(self.query(query, fresh, hold, within)).await
+        let asked = self.query(query, (fresh, self.reader_with(at_least)), hold, within);
+        Caller::of_this_task().waiting().run(asked).await
     }
 
     /// Waits for `work`, which waits for other calls to the directory. `None` if the time is over first.
@@ -320,21 +349,19 @@ impl Control {
         self.shared.view.lock().membership.clone()
     }
 
+    fn reader_with(&self, version: Version) -> Option<String> {
+        self.readers.lock().choose(&self.shared, version)
+    }
+
+    /// Asks the replica at the address `reader`, and the leader if there is none or that one fails.
     async fn query(
         &self,
         query: Query,
-        freshness: Freshness,
+        (freshness, reader): (Freshness, Option<String>),
         hold: Duration,
         within: Timeout,
     ) -> Result<Answer> {
         let started = Instant::now();
-        let reader = match freshness {
-            // Only the leader knows who holds old versions.
-            Freshness::AtLeast(version) if query != Query::Status => {
-                self.readers.lock().choose(&self.shared, version)
-            }
-            _ => None,
-        };
         let hold_ms = hold.as_millis() as u32;
         let caller = Caller::of_this_task();
         let is_awaited = freshness == Freshness::Newest && is_worth_attesters(&query);

@@ -18,6 +18,14 @@ pub enum Bug {
     EarlyCollection,
     /// An operator's word is taken as proof that no commit is missing.
     TrustedRecovery,
+    /// A follower answers a node's begins without the leader's read index.
+    NoReadIndex,
+    /// A begin shares the answer to a question that was sent before its call.
+    LateBegin,
+    /// A hull's error is given to all the begins that it stands for.
+    SharedLoss,
+    /// A voter shows a commit that three nodes alone have recorded.
+    NoFourthRecord,
 }
 
 #[cfg(feature = "planted")]

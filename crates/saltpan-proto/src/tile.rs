@@ -90,7 +90,8 @@ impl Grid {
         [first, self.offset_in_row(bounds.iter().map(|stretch| stretch.end - 1))]
     }
 
-    fn between(&self, [first, last]: [u64; 2]) -> Bounds {
+    /// The box with these [corners](Tile::corners).
+    pub fn between(&self, [first, last]: [u64; 2]) -> Bounds {
         self.position(first).zip(self.position(last)).map(|(first, last)| first..last + 1).collect()
     }
 

@@ -23,7 +23,10 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 20] = [
+const COUNTERS: [&str; 23] = [
+    "begin_batches_for_followers",
+    "begins_shared",
+    "hulls_given_up",
     "command_groups",
     "commits_joint",
     "locks_joint",

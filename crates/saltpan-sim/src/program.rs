@@ -44,6 +44,9 @@ pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     let _ = cluster.arrays.subscribe().wait_for(Option::is_some).await;
     if cluster.scenario.has_steps && node.number < SLABS {
         node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).take_steps());
+        if cluster.scenario.has_halos {
+            node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).read_halos());
+        }
     } else if cluster.scenario.has_sweeps && node.number < SLABS {
         let ranks =
             if cluster.scenario.has_ranks { (0..RANKS).map(Some).collect() } else { vec![None] };

@@ -39,6 +39,8 @@ pub const FIRST_SLOW_NODE_SEED: u64 = 70_000_000;
 pub const FIRST_RANK_SEED: u64 = 6_000_000;
 /// On those of them from this one on, the ranks also write two arrays, write in batches, and change shape.
 pub const FIRST_STEP_SEED: u64 = 6_500_000;
+/// And from this one on they also read neighbouring boxes together, while others write them.
+pub const FIRST_HALO_SEED: u64 = 6_900_000;
 /// A million seeds from this one have pools with just enough failure domains for wide stripes.
 pub const FIRST_WIDE_SEED: u64 = 8_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
@@ -91,6 +93,8 @@ pub struct Scenario {
     pub has_ranks: bool,
     /// Whether their steps are of many kinds, and their tiles are joined into mosaics in between.
     pub has_steps: bool,
+    /// Whether they also begin to read together.
+    pub has_halos: bool,
     /// Whether nodes move between failure domains, and whole domains lose their shards.
     pub changes_domains: bool,
     /// Whether some commits carry a revision.
@@ -144,6 +148,7 @@ impl Scenario {
             has_sweeps: false,
             has_ranks: seed / 1_000_000 == FIRST_RANK_SEED / 1_000_000,
             has_steps: (FIRST_STEP_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed),
+            has_halos: (FIRST_HALO_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed),
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,

@@ -6,11 +6,11 @@ use std::sync::{Condvar, Mutex, OnceLock};
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
-    FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED,
-    FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED,
-    FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED,
-    FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report, Summary, run,
-    run_with,
+    FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HALO_SEED, FIRST_HISTORY_SEED,
+    FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED,
+    FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED,
+    FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report,
+    Summary, run, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -251,6 +251,15 @@ fn every_promise_holds_when_ranks_take_steps_of_every_kind() {
 }
 
 #[test]
+fn every_promise_holds_when_ranks_share_their_begins() {
+    let summary = run_all((FIRST_HALO_SEED..).take(10), threads(), run);
+    assert_all_pass(&summary);
+    let paths =
+        ["nodes: begins_shared", "nodes: begin_batches_for_followers", "nodes: hulls_given_up"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 3]);
+}
+
+#[test]
 fn every_promise_holds_when_nodes_are_slow_or_cannot_be_dialled() {
     let summary = run_all((FIRST_SLOW_NODE_SEED..).take(30), threads(), run);
     assert_all_pass(&summary);
@@ -329,7 +338,11 @@ fn a_seed_replays_exactly() {
 
 /// Tries seeds until one shows the bug as a breach of this promise. These seeds pass without it.
 fn assert_caught(bug: Bug, promise: Promise) {
-    let first = if bug == Bug::TrustedRecovery { FIRST_LOST_COMMIT_SEED } else { 0 };
+    let first = match bug {
+        Bug::TrustedRecovery => FIRST_LOST_COMMIT_SEED,
+        Bug::NoReadIndex | Bug::LateBegin | Bug::SharedLoss => FIRST_HALO_SEED,
+        _ => 0,
+    };
     let caught = OnceLock::new();
     run_all((first..first + 200).take_while(|_| caught.get().is_none()), threads(), |seed| {
         bug.plant();
@@ -371,4 +384,19 @@ fn zeros_for_lost_bytes_are_caught() {
 #[test]
 fn hazard_3_collecting_under_a_reader_is_caught() {
     assert_caught(Bug::EarlyCollection, Promise::Progress);
+}
+
+#[test]
+fn a_followers_answer_without_a_read_index_is_caught() {
+    assert_caught(Bug::NoReadIndex, Promise::Visible);
+}
+
+#[test]
+fn a_begin_that_joins_a_question_under_way_is_caught() {
+    assert_caught(Bug::LateBegin, Promise::Visible);
+}
+
+#[test]
+fn a_loss_that_fails_a_neighbour_is_caught() {
+    assert_caught(Bug::SharedLoss, Promise::Progress);
 }

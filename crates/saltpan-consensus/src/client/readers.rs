@@ -28,19 +28,26 @@ pub(crate) struct Readers {
 impl Readers {
     /// The address of a replica that should have `version`. `None` means the leader.
     pub fn choose(&mut self, shared: &Shared, version: Version) -> Option<String> {
-        if self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < AVOID_FOR) {
-            return None;
-        }
         let (is_voter, applied) = {
             let replica = shared.replica.lock();
             (replica.role.voter, replica.applied)
         };
-        let view = shared.view.lock();
-        let index = view.membership.numbering.index_of(version);
-        if is_voter {
-            return (applied >= index).then(|| shared.config.address.clone());
+        let (index, committed) = {
+            let view = shared.view.lock();
+            (view.membership.numbering.index_of(version), view.committed.index)
+        };
+        self.settle(committed);
+        (index <= if is_voter { applied } else { self.settled }).then(|| self.choose_any(shared))?
+    }
+
+    /// Likewise, if the question may wait there until the replica has caught up.
+    pub fn choose_any(&mut self, shared: &Shared) -> Option<String> {
+        if self.failed_at.is_some_and(|failed_at| failed_at.elapsed() < AVOID_FOR) {
+            return None;
+        } else if shared.replica.lock().role.voter {
+            return Some(shared.config.address.clone());
         }
-        self.settle(view.committed.index);
+        let view = shared.view.lock();
         let leader = shared.leader.lock().as_ref().map(|leader| leader.node);
         let voters = Vec::from_iter(
             view.voter_set
@@ -49,7 +56,7 @@ impl Readers {
                 .copied()
                 .filter(|&it| Some(it) != leader && !self.slow.contains(&it)),
         );
-        if index > self.settled || voters.is_empty() {
+        if voters.is_empty() {
             return None;
         }
         if !self.chosen.is_some_and(|chosen| voters.contains(&chosen)) {

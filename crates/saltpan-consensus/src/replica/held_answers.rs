@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use saltpan_proto::Error;
 use saltpan_proto::directory::{Answer, Query, SeriesVerdict, Verdict};
+use saltpan_proto::planted::Bug;
 
 use super::state_machine::StateMachine;
 use crate::inbox::Responder;
@@ -40,7 +41,7 @@ impl HeldAnswers {
         responder: Responder,
     ) {
         let index = state.last_change_in(query, &reply);
-        if index <= self.recorded {
+        if index <= self.recorded || Bug::NoFourthRecord.is_planted() {
             return drop(responder.send(reply));
         }
         let begins = if let Some(Query::Begin(begins)) = query { &begins[..] } else { &[] };

@@ -6,6 +6,7 @@ use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{
     Answer, BeginQuery, Command, LockOwner, LockRequest, Query, SeriesVerdict,
 };
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, ArrayListing, CatalogChange, Declared, Error, ErrorKind, Index, Intent, SeriesId,
     SeriesKey, Version,
@@ -178,6 +179,31 @@ fn only_what_three_nodes_alone_have_recorded_waits_to_be_read_on_any_voter() {
             assert_eq!(begin(&pool, node, [&old, &new], freshness).await, [true, true]);
         }
     });
+}
+
+/// Whether a follower shows a commit to a node that has the leader's read index, but has no fourth record.
+fn follower_shows_unrecorded() -> bool {
+    World::run(0, async |world| {
+        let (pool, leader, [first, second, ..]) = quiet_pool(world, 6).await;
+        let frozen = pool.all_but(&[leader, first, second]);
+        frozen.iter().for_each(|&node| pool.nodes[node].host.pause());
+        pool.write(leader, seconds(1)).await.unwrap_err();
+        let query = Query::Array { name: pool.ledger.lock().begun().pop().unwrap() };
+        let ask = async move |agent: Agent| {
+            agent.control.ask_follower(query, Freshness::Newest, seconds(3)).await
+        };
+        let was_shown = pool.on(first, ask.clone()).await.is_ok();
+        pool.nodes[frozen[0]].host.resume();
+        pool.on(first, ask).await.unwrap();
+        was_shown
+    })
+}
+
+#[test]
+fn a_follower_with_the_read_index_still_waits_for_the_fourth_record() {
+    assert!(!follower_shows_unrecorded());
+    Bug::NoFourthRecord.plant();
+    assert!(follower_shows_unrecorded(), "the planted bug went unnoticed");
 }
 
 #[test]

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::changes::ChangeLog;
 use super::edit::Edit;
 use super::live::LiveMap;
-use super::mosaic::{Member, Mosaic, Mosaics};
+use super::mosaic::{Mosaic, Mosaics};
 use super::retired::Retired;
 use super::segment::Segment;
 use super::stamps::{Notes, Stamp};
@@ -463,31 +463,30 @@ impl VersionedMap {
 
     /// The parts of a version's tiles that `cutter` has too. Too few if the budget runs out.
     pub fn tiles_under(&self, version: Version, cutter: &Tile, budget: &StepBudget) -> Vec<Tile> {
-        self.tiles_meeting(version, cutter, budget).into_iter().map(|(_, part)| part).collect()
+        let entries = self.entries_meeting(version, cutter, budget);
+        let members =
+            entries.flat_map(|(it, part)| it.members_meeting(self.live.grid(), part, budget));
+        members.map(|(_, part)| part).collect()
     }
 
-    /// Likewise, each after its whole tile.
-    pub fn tiles_meeting(
-        &self,
+    /// Likewise the entries, each with its part.
+    pub fn entries_meeting<'a>(
+        &'a self,
         version: Version,
-        cutter: &Tile,
-        budget: &StepBudget,
-    ) -> Vec<(Tile, Tile)> {
+        cutter: &'a Tile,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = (&'a TileSegment, Tile)> {
         let (grid, span) = (self.live.grid(), &cutter.span);
         let bounds = grid.bounds(cutter);
         let retired = (version < self.last_death).then(|| self.retired.tiles(version));
         let retired =
             retired.into_iter().flatten().flat_map(|it| tiles::near(it, span, 0).flatten());
-        let retired = (retired.take_while(|_| budget.try_spend(4)))
-            .filter(|it| grid.may_meet(it.tile.corners(), &bounds) && budget.try_spend(TILE_STEPS))
-            .filter_map(|it| Some((it, grid.restrict(&it.tile, &bounds, span)?)));
+        let retired = retired.take_while(|_| budget.try_spend(4)).filter_map(move |it| {
+            (grid.may_meet(it.tile.corners(), &bounds) && budget.try_spend(TILE_STEPS))
+                .then(|| Some((it, grid.restrict(&it.tile, &bounds, span)?)))?
+        });
         let all = self.live.tiles_under(cutter, budget).into_iter().chain(retired);
-        let seen = all.filter(|(it, _)| it.is_seen_by(version));
-        // To pass a member is far cheaper than to give it.
-        let seen = seen.take_while(|(it, _)| budget.try_spend(it.steps_to_open() / 8));
-        let members = seen.flat_map(|(it, part)| it.members_in(grid, part));
-        let members = members.take_while(|_| budget.try_spend(8));
-        members.map(|(Member { tile, .. }, part)| (tile, part)).collect()
+        all.filter(move |(it, _)| it.is_seen_by(version))
     }
 
     /// The start of `bytes`, which is not empty, at a version that is kept: how far the answer

@@ -2,12 +2,15 @@
 
 use std::ops::Range;
 
-use saltpan_proto::directory::MapPage;
+use saltpan_proto::directory::{MapPage, PageMosaic};
 use saltpan_proto::{ArrayId, Piece, Selection, Tile, Version};
 
 use super::{Array, VersionedMap};
 use crate::budget::StepBudget;
 use crate::index::spans::length;
+
+/// A page brings the descriptors of all a mosaic's series, so one with more is decoded for its reader.
+const MAX_SERIES_OF_SENT_MOSAIC: usize = 16;
 
 /// Each array comes with the start of the reader's epoch. Later changes to a map, within that epoch,
 /// are those of a batch that is not yet visible.
@@ -59,26 +62,36 @@ impl MapAt<'_> {
         as_of: Version,
         budget: &StepBudget,
     ) -> Option<MapPage> {
-        let (mut runs, mut tiles): Layers = Default::default();
+        let ((mut runs, mut tiles), mut mosaics): (Layers, Vec<_>) = Default::default();
         for (layer, ((_, map), from)) in Vec::from_iter(self.layers()).into_iter().enumerate().rev()
         {
             let (covers, mut pieces) = map.page(from, range.span.clone());
             (budget.try_spend(8 * pieces.len() as u64) && covers == range.span).then_some(())?;
             pieces.retain(|piece| selection.touches(piece.bytes.clone()));
-            let meeting = map.tiles_meeting(from, range, budget);
             let in_runs =
                 pieces.iter().map(|it| length(&selection.packed_within(it.bytes.clone())));
-            let in_tiles = meeting.iter().map(|(_, part)| map.live.grid().len(part));
-            let hides_all = in_runs.chain(in_tiles).sum::<u64>() == selection.len();
+            let (grid, mut hidden_bytes) = (map.live.grid(), in_runs.sum::<u64>());
             runs[layer] = pieces;
-            tiles[layer].extend(meeting.into_iter().map(|(whole, _)| whole));
+            for (entry, part) in map.entries_meeting(from, range, budget) {
+                hidden_bytes += grid.len(&part);
+                match &entry.mosaic {
+                    Some(mosaic) if mosaic.series.len() <= MAX_SERIES_OF_SENT_MOSAIC => {
+                        budget.try_spend(entry.steps_to_open() / 16);
+                        let corners = grid.corners(&grid.tight_bounds(&part));
+                        let (layer, table) = (layer as u8, mosaic.table());
+                        mosaics.push(PageMosaic { layer, corners, table });
+                    }
+                    _ => tiles[layer]
+                        .extend(entry.members_meeting(grid, part, budget).map(|it| it.0)),
+                }
+            }
             // A reader fetches every layer, and a slab may hide parts of hundreds of tiles.
-            if hides_all {
+            if hidden_bytes == selection.len() {
                 break;
             }
         }
-        let page = self.assemble(range.span.clone(), (runs, tiles), false, as_of);
-        (!budget.is_spent()).then_some(MapPage { is_boxed: true, ..page })
+        let page = self.assemble(range.span.clone(), (runs, tiles), !mosaics.is_empty(), as_of);
+        (!budget.is_spent()).then_some(MapPage { is_boxed: true, mosaics, ..page })
     }
 
     /// An upper layer's runs are given as tiles wherever they `may_hide_tiles`.
@@ -113,6 +126,7 @@ impl MapAt<'_> {
             grid,
             series,
             is_boxed: false,
+            mosaics: Vec::new(),
         }
     }
 }

@@ -2,17 +2,14 @@
 //!
 //! The tiles of a job's ranks lie side by side, so together they have the shape of one tile. A *mosaic*
 //! is the table of its *members*. The map finds, cuts and retires the entry by its shape alone, and
-//! looks into the table only for where bytes lie. Readers are given the members, and never see a mosaic.
-//!
-//! Each column of the table is kept as differences, with repeats counted. So a regular lattice whose
-//! bytes follow each other in a series takes a few dozen bytes, however many members it has.
+//! looks into the table only for where bytes lie. A reader among many tiles is sent the table as it is.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use itertools::Itertools;
-use saltpan_proto::{ArrayId, Grid, SeriesId, Source, Tile, Version, codec};
+use bytes::Bytes;
+use saltpan_proto::{ArrayId, Grid, SeriesId, Tile, TileTable, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::footprint::entries_of_table;
@@ -21,12 +18,6 @@ use crate::series::Reference;
 
 /// A look into a mosaic decodes all of it.
 pub(crate) const MAX_MEMBERS: usize = 512;
-
-/// The columns after the five of a tile's [shape](Tile::shape).
-const SERIES: usize = 5;
-const OFFSET: usize = 6;
-const WRITTEN: usize = 7;
-type Row = [u64; 8];
 
 /// Those of a record, by the array that each is for and where its shape starts.
 pub(crate) type Mosaics = BTreeMap<(ArrayId, u64), Arc<Mosaic>>;
@@ -65,33 +56,28 @@ impl Mosaic {
     }
 
     fn table_of(members: &[Member]) -> Self {
-        // Each series has its number, and the offset of the last member in it.
-        let (mut series, mut seen) = (Vec::new(), BTreeMap::new());
-        let row = |Member { tile, written }: &Member| {
-            let Source::Series { id, offset } = tile.source else {
-                unreachable!("holes are never joined")
-            };
-            let (number, last) = seen.entry(id).or_insert_with(|| {
-                series.push(id);
-                (series.len() as u64 - 1, 0)
-            });
-            let ([a, b, c, d, e], last) = (tile.shape(), std::mem::replace(last, offset));
-            [a, b, c, d, e, *number, offset.wrapping_sub(last), written.map_or(0, |it| it.0)]
-        };
-        let columns = encode(&Vec::from_iter(members.iter().map(row)));
+        let rows = members.iter().map(|it| (&it.tile, it.written.map_or(0, |it| it.0)));
+        let TileTable { count, series, columns } = TileTable::new(rows);
         let last_start = members.iter().map(|it| it.tile.span.start).max().unwrap_or(0);
-        Self { count: members.len(), last_start, series: series.into(), columns, stretch: None }
+        Self {
+            count,
+            last_start,
+            series: series.into(),
+            columns: columns[..].into(),
+            stretch: None,
+        }
     }
 
-    pub fn members(&self) -> impl Iterator<Item = Member> {
-        let mut offsets = vec![0u64; self.series.len()];
-        decode(&self.columns, self.count).into_iter().map(move |row| {
-            let ([a, b, c, d, e, ..], number) = (row, row[SERIES] as usize);
-            offsets[number] = offsets[number].wrapping_add(row[OFFSET]);
-            let source = Source::Series { id: self.series[number], offset: offsets[number] };
-            let written = Some(Version(row[WRITTEN])).filter(|it| it.0 > 0);
-            Member { tile: Tile::of_shape([a, b, c, d, e], source), written }
-        })
+    pub fn members(&self) -> impl Iterator<Item = Member> + use<> {
+        let rows = TileTable::tiles_of(self.count, &self.series, &self.columns);
+        let member = |(tile, tag)| Member { tile, written: (tag > 0).then_some(Version(tag)) };
+        rows.expect("it was encoded").into_iter().map(member)
+    }
+
+    /// Its members, still encoded.
+    pub fn table(&self) -> TileTable {
+        let (series, columns) = (self.series.to_vec(), Bytes::copy_from_slice(&self.columns));
+        TileTable { count: self.count, series, columns }
     }
 
     /// The members that share a byte with `tile`, each with the part that it shares.
@@ -138,39 +124,6 @@ fn part_within(
     grid.restrict(tile, bounds, span)
 }
 
-/// Each difference is doubled. If it repeats, it is made odd, and followed by its count.
-fn encode(rows: &[Row]) -> Box<[u8]> {
-    let mut numbers = Vec::<i128>::new();
-    for column in 0..=WRITTEN {
-        let values = [0].into_iter().chain(rows.iter().map(|row| row[column]));
-        let steps = values.tuple_windows().map(|(last, next)| next.wrapping_sub(last) as i64);
-        for (count, step) in steps.dedup_with_count() {
-            numbers.push(2 * i128::from(step) + i128::from(count > 1));
-            numbers.extend((count > 1).then_some(count as i128));
-        }
-    }
-    codec::encode(&numbers)[..].into()
-}
-
-fn decode(columns: &[u8], count: usize) -> Vec<Row> {
-    let mut numbers = codec::decode::<Vec<i128>>(columns).expect("it was encoded").into_iter();
-    let mut next = || numbers.next().expect("it has every row");
-    let mut rows = vec![Row::default(); count];
-    for column in 0..=WRITTEN {
-        let (mut value, mut done) = (0u64, 0);
-        while done < count {
-            let number = next();
-            let repeats = if number & 1 == 1 { next() as usize } else { 1 };
-            for row in &mut rows[done..done + repeats] {
-                value = value.wrapping_add((number >> 1) as u64);
-                row[column] = value;
-            }
-            done += repeats;
-        }
-    }
-    rows
-}
-
 /// Some items of a list that follow each other, and the one tile that has just their bytes.
 pub(crate) struct Adjoining {
     pub places: Range<usize>,
@@ -205,7 +158,7 @@ pub(crate) fn adjoining<'a>(
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use saltpan_proto::{ArraySpec, Axis, Index};
+    use saltpan_proto::{ArraySpec, Axis, Index, Source};
 
     use super::*;
 

@@ -125,6 +125,20 @@ impl TileSegment {
         }
     }
 
+    /// Likewise as whole tiles, and too few if the budget runs out.
+    pub fn members_meeting<'a>(
+        &self,
+        grid: &Grid,
+        part: Tile,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = (Tile, Tile)> + use<'a> {
+        // To pass a member is far cheaper than to give it.
+        let members =
+            budget.try_spend(self.steps_to_open() / 8).then(|| self.members_in(grid, part));
+        let members = members.into_iter().flatten().take_while(|_| budget.try_spend(8));
+        members.map(|(member, part)| (member.tile, part))
+    }
+
     /// What it costs to go through its members, if it is a mosaic.
     pub fn steps_to_open(&self) -> u64 {
         self.mosaic.as_ref().map_or(0, |it| MEMBER_STEPS * it.count as u64)

@@ -84,6 +84,7 @@ impl Directory {
             map_changes: Vec::new(),
             unchecked: Vec::new(),
             for_holders: Vec::new(),
+            lacks_boxed_page: false,
             part: batch.map(|(_, batch_version)| PartSources { batch_version, arrays: Vec::new() }),
         };
         // A writer's version is that of its locks, and it may be filling a hidden array.
@@ -131,6 +132,7 @@ impl Directory {
             let boxed = reads.then(|| {
                 pages.boxed.page((&map, self.version), &opened.selection, budget, add_series)
             });
+            begun.lacks_boxed_page |= std::mem::take(&mut pages.boxed.has_left_out);
             let (uses_cache, boxed) = (matches!(boxed, Some(None)), boxed.flatten());
             let cached = cached.filter(|_| id == array.id && uses_cache);
             let older = cached.filter(|&cached| cached < map_version);
@@ -280,7 +282,8 @@ impl Directory {
     fn with_series(&self, page: MapPage) -> MapPage {
         let tiles = page.tiles.iter().chain(&page.overlay).chain(&page.staged).map(|it| it.source);
         let sources = page.pieces.iter().map(|it| it.source).chain(tiles);
-        let ids: BTreeSet<_> = sources.filter_map(Source::series).collect();
+        let of_mosaics = page.mosaics.iter().flat_map(|it| it.table.series.iter().copied());
+        let ids: BTreeSet<_> = sources.filter_map(Source::series).chain(of_mosaics).collect();
         let all = ids.into_iter().filter_map(|id| Some(&self.series.get(id)?.series));
         let mut extents = 0;
         let short = all.filter(|series| series.count() <= MAX_SHORT_SERIES).take_while(|series| {

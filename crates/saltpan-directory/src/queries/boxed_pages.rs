@@ -18,6 +18,8 @@ const MAX_ITEMS: usize = 16 << 10;
 #[derive(Default)]
 pub(super) struct BoxedPages {
     items: usize,
+    /// A range among many tiles has got none, since this was last taken.
+    pub has_left_out: bool,
 }
 
 impl BoxedPages {
@@ -29,20 +31,33 @@ impl BoxedPages {
         budget: &StepBudget,
         add_series: impl FnOnce(MapPage) -> MapPage,
     ) -> Option<MapPage> {
-        let has_room =
-            self.items < MAX_ITEMS && budget.used() + 2 * MAX_SEARCH_STEPS < budget.left();
-        let is_crowded = || {
-            let mut layers = map.layers();
-            layers.any(|((_, it), from)| it.has_more_tiles(from, &selection.span(), FEW_TILES))
-        };
-        (has_room && is_crowded()).then_some(())?;
+        let mut layers = map.layers();
+        let is_crowded =
+            layers.any(|((_, it), from)| it.has_more_tiles(from, &selection.span(), FEW_TILES));
+        is_crowded.then_some(())?;
+        let page = self.search((map, as_of), selection, budget).map(add_series);
+        match &page {
+            Some(page) => {
+                let extents: usize = page.series.iter().map(|it| it.count() as usize).sum();
+                self.items += page.entries() + extents;
+            }
+            None => self.has_left_out = true,
+        }
+        page
+    }
+
+    fn search(
+        &self,
+        (map, as_of): (&MapAt, Version),
+        selection: &Selection,
+        budget: &StepBudget,
+    ) -> Option<MapPage> {
+        (self.items < MAX_ITEMS && budget.used() + 2 * MAX_SEARCH_STEPS < budget.left())
+            .then_some(())?;
         let range = map.array.0.map.live.grid().tile_of(selection, Source::Hole)?;
         let trial = StepBudget::of_steps(MAX_SEARCH_STEPS);
         let page = map.boxed_page(&range, selection, as_of, &trial);
         budget.try_spend(MAX_SEARCH_STEPS - trial.left());
-        let page = add_series(page?);
-        let extents: usize = page.series.iter().map(|it| it.count() as usize).sum();
-        self.items += page.entries() + extents;
-        Some(page)
+        page
     }
 }

@@ -100,6 +100,7 @@ impl Directory {
             Query::Accepted { uid } => {
                 self.forced_recoveries.check(*uid).map(|()| Answer::Accepted)?
             }
+            Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),
         })
     }

@@ -55,6 +55,7 @@ impl Directory {
                 | Query::Membership
                 | Query::MembershipChanges { .. }
                 | Query::Status
+                | Query::Version
                 | Query::Accepted { .. }
                 | Query::Doubts { .. }
                 | Query::Bloated { .. }

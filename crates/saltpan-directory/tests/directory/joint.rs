@@ -371,7 +371,7 @@ fn a_finished_field_of_32_768_tiles_takes_about_ten_bytes_for_each_and_a_point_g
         let array = write_field(&mut pool, entries);
         let point = Index(vec![Axis::At(5), Axis::At(1000), Axis::At(3000)]);
         let page_of = |pool: &Pool| {
-            pool.begin(array, point.clone(), None).unwrap().first_pages.remove(0).unwrap()
+            pool.begin(array, point.clone(), None).unwrap().first_pages.remove(0).unwrap().decoded()
         };
         let before = page_of(&pool).tiles;
         let mut leader = Leader::new(pool);
@@ -442,6 +442,7 @@ fn a_boxed_page_leaves_the_map_out_only_if_the_overlay_has_all_of_its_range() {
     let whole = read(&pool, array, pool.version(), 0..6144).unwrap();
     for (end, tiles) in [(2, 0), (3, 384)] {
         let page = pool.begin(array, levels(1, end), None).unwrap().first_pages.remove(0).unwrap();
+        let page = page.decoded();
         assert_eq!((page.is_boxed, page.tiles.len()), (true, tiles));
         let (mut found, bytes) = (vec![None; 6144], 1536..1536 * end as usize);
         paint(page, 0, &mut found);

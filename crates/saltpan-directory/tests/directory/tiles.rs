@@ -67,6 +67,7 @@ pub fn read(pool: &Pool, array: ArrayId, version: Version, bytes: Range<u64>) ->
 
 /// Notes where each byte of a page lies, in `places` that start at `first`.
 pub fn paint(page: MapPage, first: u64, places: &mut Places) {
+    let page = page.decoded();
     let runs = page.tiles.iter().flat_map(|tile| page.grid.runs(tile)).chain(page.pieces);
     for Piece { bytes: run, source } in runs.filter_map(|run| run.clip(&page.covers)) {
         let Source::Series { id, offset } = source else { continue };

@@ -2,21 +2,202 @@
 //!
 //! A begin never joins a question that is already under way: its version must be confirmed by a
 //! quorum after the begin was called. Users do not share questions, so none waits for another's.
+//! Neighbours are asked for as one [hull](super::begin_hull).
 
-use saltpan_proto::Result;
-use saltpan_proto::directory::{BeginQuery, Begun};
-use saltpan_runtime::{Gathering, Waiter};
+use std::sync::Arc;
 
-/// A begin with more ranges than this goes alone.
-const MAX_BATCH_RANGES: usize = 1024;
+use saltpan_consensus::{Freshness, on_behalf_of};
+use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query};
+use saltpan_proto::planted::Bug;
+use saltpan_proto::{Declared, Error, Result, Version};
+use saltpan_runtime::Gathering;
+use tokio::sync::oneshot;
+use tokio::time::sleep;
 
-/// By user. Bounded by the calls that the node's programs may have in flight.
-pub(crate) type BeginQueue = Gathering<u32, BeginQuery, Result<Begun>>;
+use super::begin_hull::{Hull, hulls};
+use super::begin_query::Resolved;
+use super::linger::LOOK_SOON;
+use crate::calls::unexpected;
+use crate::node::{IN_ITS_TURN, Node};
 
-/// `None` once the user has no begins left, and then their task must end.
-pub(super) fn next_batch(
-    queue: &BeginQueue,
-    uid: u32,
-) -> Option<Vec<Waiter<BeginQuery, Result<Begun>>>> {
-    queue.next_group(uid, MAX_BATCH_RANGES, |query| query.ranges.len().max(1))
+/// So many ranges are looked through for neighbours at a time.
+const MAX_GATHERED_RANGES: usize = 8192;
+/// A begin or a hull with more ranges than this is asked for alone.
+const MAX_QUESTION_RANGES: usize = 1024;
+/// A follower answers for hulls that stand for this many times the least size of a cohort, in ranges.
+const MORE_RANGES_FOR_FOLLOWER: usize = 4;
+
+/// The locks of some transactions.
+#[derive(Clone, Copy)]
+pub(super) struct Grant {
+    /// When they got them.
+    pub version: Version,
+    /// How many of this node's transactions did.
+    pub peers: usize,
+}
+
+/// A user, and the version of the begins' locks if they have any.
+type Key = (u32, Option<Version>);
+
+struct Waiting {
+    query: BeginQuery,
+    may_share: bool,
+}
+
+#[derive(Clone)]
+enum Reply {
+    Own(Arc<Resolved>),
+    OfHull(Arc<Resolved>),
+    /// Its hull has failed, perhaps for bytes that it does not read.
+    AskAlone,
+    Failed(Error),
+}
+
+/// Bounded by the calls that the node's programs may have in flight.
+#[derive(Default)]
+pub(crate) struct BeginQueue(Gathering<Key, Waiting, Reply>);
+
+/// Resolves a begin's ranges. Without a `grant`, that is with the newest permissions, and at the newest
+/// version unless it names one. With one, any voter that has reached its version can do it.
+pub(super) async fn ask(
+    node: &Arc<Node>,
+    (declared, query): (&[Declared], impl Fn() -> BeginQuery),
+    grant: Option<Grant>,
+) -> Result<Resolved> {
+    let mut may_share = true;
+    loop {
+        let (waiting, (responder, reply)) =
+            (Waiting { query: query(), may_share }, oneshot::channel());
+        let key @ (uid, _) = (waiting.query.user.uid, grant.map(|it| it.version));
+        if node.begins.0.push(key, (waiting, responder)) {
+            let peers = grant.map_or(1, |it| it.peers);
+            node.host.spawn(on_behalf_of(uid, send_questions(node.clone(), key, peers)));
+        }
+        match reply.await.map_err(|_| unexpected("too few answers"))? {
+            Reply::Own(resolved) => return Ok(Arc::unwrap_or_clone(resolved)),
+            Reply::OfHull(hull) => return hull.narrowed(declared.iter().map(|it| &it.intent)),
+            Reply::AskAlone => may_share = false,
+            Reply::Failed(error) => return Err(error),
+        }
+    }
+}
+
+type Responders = Vec<Option<oneshot::Sender<Reply>>>;
+
+async fn send_questions(node: Arc<Node>, key: Key, peers: usize) {
+    let queue = &node.begins.0;
+    // The others of a joint grant have been woken already.
+    if queue.len(key) < peers {
+        sleep(LOOK_SOON).await;
+    }
+    let weigh = |it: &Waiting| it.query.ranges.len().max(1);
+    while let Some(group) = queue.next_group(key, MAX_GATHERED_RANGES, weigh) {
+        let (sharing, alone): (Vec<_>, Vec<_>) = group.into_iter().partition(|it| it.0.may_share);
+        let (queries, mut responders): (Vec<_>, Responders) =
+            sharing.into_iter().map(|(it, responder)| (it.query, Some(responder))).unzip();
+        let mut unasked = hulls(queries);
+        for (Waiting { query, .. }, responder) in alone {
+            unasked.push(Hull::of(responders.len(), query));
+            responders.push(Some(responder));
+        }
+        while !unasked.is_empty() {
+            let question = take_question(&mut unasked);
+            if let Err(error) = answer(&node, key, question, &mut responders).await {
+                // Those that came meanwhile have watched the same silence, and decide for
+                // themselves whether to try again.
+                let later = queue.take_all(key).into_iter().map(|(_, responder)| responder);
+                let all = responders.into_iter().flatten().chain(later);
+                all.for_each(|it| drop(it.send(Reply::Failed(error.clone()))));
+                break;
+            }
+        }
+    }
+}
+
+fn take_question(unasked: &mut Vec<Hull>) -> Vec<Hull> {
+    let mut ranges = 0;
+    let fitting = unasked.iter().take_while(|hull| {
+        ranges += hull.query.ranges.len().max(1);
+        ranges <= MAX_QUESTION_RANGES
+    });
+    let count = fitting.count().max(1);
+    unasked.drain(..count).collect()
+}
+
+/// Asks one question, and replies to its members unless it fails as a whole.
+async fn answer(
+    node: &Node,
+    key: Key,
+    hulls: Vec<Hull>,
+    responders: &mut Responders,
+) -> Result<()> {
+    let answers = ask_directory(node, key, &hulls).await?;
+    // Only one of the begins is told of each change.
+    let changes = answers.iter().flatten().flat_map(|begun| &begun.map_changes);
+    changes.for_each(|changes| node.maps.lock().advance(changes));
+    for (hull, answer) in hulls.iter().zip(answers) {
+        let reply = reply_to(node, hull, answer);
+        if Bug::LateBegin.is_planted() {
+            reply_to_later(node, key, hull, &reply);
+        }
+        let members = hull.members.iter().filter_map(|&place| responders[place].take());
+        let replies = std::iter::repeat_n(reply, hull.members.len());
+        members.zip(replies).for_each(|(member, reply)| drop(member.send(reply)));
+    }
+    Ok(())
+}
+
+async fn ask_directory(
+    node: &Node,
+    (_, granted): Key,
+    hulls: &[Hull],
+) -> Result<Vec<Result<Begun>>> {
+    let freshness = match granted {
+        Some(version) => Freshness::AtLeast(version),
+        None if Bug::StaleBegin.is_planted() => Freshness::AtLeast(node.pins.newest_known()),
+        None => Freshness::Newest,
+    };
+    node.count("begin_batches", granted.is_none().into());
+    let shared = hulls.iter().filter(|hull| hull.members.len() > 1);
+    let ranges: usize = shared.map(|hull| hull.members.len() * hull.query.ranges.len()).sum();
+    let question = Query::Begin(hulls.iter().map(|hull| hull.query.clone()).collect());
+    let answer = if ranges >= MORE_RANGES_FOR_FOLLOWER * node.config.least_packed_ranges {
+        node.count("begin_batches_for_followers", 1);
+        Box::pin(node.control.ask_follower(question, freshness, IN_ITS_TURN)).await?
+    } else {
+        node.control.ask(question, freshness, IN_ITS_TURN).await?
+    };
+    match answer {
+        Answer::Begin(answers) => Ok(answers),
+        other => Err(unexpected(other)),
+    }
+}
+
+fn reply_to(node: &Node, hull: &Hull, answer: Result<Begun>) -> Reply {
+    let adopt = |begun| {
+        node.count("begins_shared", hull.members.len() as u64 - 1);
+        Arc::new(Resolved::adopt(node, begun, hull.query.ranges.iter().map(|(range, _)| range)))
+    };
+    match answer {
+        Ok(begun) if !hull.is_wider => Reply::Own(adopt(begun)),
+        Ok(begun) if begun.unchecked.is_empty() && !begun.lacks_boxed_page => {
+            Reply::OfHull(adopt(begun))
+        }
+        Err(error) if !hull.is_wider || Bug::SharedLoss.is_planted() => Reply::Failed(error),
+        _ => {
+            node.count("hulls_given_up", 1);
+            Reply::AskAlone
+        }
+    }
+}
+
+/// See [`Bug::LateBegin`].
+fn reply_to_later(node: &Node, key: Key, hull: &Hull, reply: &Reply) {
+    let (Reply::Own(resolved) | Reply::OfHull(resolved)) = reply else { return };
+    for (waiting, responder) in node.begins.0.take_all(key) {
+        match hull.covers(&waiting.query) {
+            true => drop(responder.send(Reply::OfHull(resolved.clone()))),
+            false => drop(node.begins.0.push(key, (waiting, responder))),
+        }
+    }
 }

@@ -18,12 +18,14 @@ use saltpan_proto::directory::{
     Requester,
 };
 use saltpan_proto::{
-    ArrayId, Committed, Declared, Grid, Intent, Opened, Result, Tile, TxnId, User, Version,
+    ArrayId, Committed, Declared, Grid, Intent, Opened, Result, Tile, TxnId, User,
 };
 use saltpan_runtime::Gathering;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::begin_query::with_intents;
+use super::begin_queue::Grant;
 use super::linger::{LOOK_SOON, Linger};
 use crate::node::{Node, UNTIL_STOPPED};
 
@@ -43,12 +45,12 @@ struct Cohort {
     size: Arc<()>,
     /// Likewise each that has its locks, and has yet to make its record.
     open: Arc<()>,
-    locks: Gathering<(), Requester, Result<Grant>>,
+    locks: Gathering<(), Requester, Result<JointGrant>>,
     commits: Gathering<(), Record, Committed>,
 }
 
-/// The version of a joint grant, and the ranges of any one of its requesters.
-type Grant = (Version, Option<Arc<Begun>>);
+/// With the ranges of any one of its requesters, if they read none.
+type JointGrant = (Grant, Option<Arc<Begun>>);
 
 /// A record without its writes, and those as tiles.
 type Record = (Commit, Vec<(ArrayId, Tile)>);
@@ -104,12 +106,12 @@ impl Peer {
         Arc::strong_count(&self.cohort.size) > self.cohort.node.config.least_packed_ranges
     }
 
-    /// The version at which it has got its locks, and its ranges if it reads none. `None` if it must ask alone.
+    /// Its grant, and its ranges if it reads none. `None` if it must ask alone.
     pub async fn lock(
         &self,
         txn: TxnId,
         owner: LockOwner,
-    ) -> Result<Option<(Version, Option<Begun>)>> {
+    ) -> Result<Option<(Grant, Option<Begun>)>> {
         if !self.is_among_many() {
             return Ok(None);
         }
@@ -119,18 +121,9 @@ impl Peer {
             cohort.node.host.spawn(on_behalf_of(cohort.user.uid, cohort.clone().send_locks()));
         }
         let grant = grant.await.ok().transpose()?;
-        Ok(grant.map(|(version, other)| (version, other.and_then(|it| self.own_ranges(&it)))))
-    }
-
-    /// What the directory would have said of its ranges, given what it said of another's.
-    fn own_ranges(&self, other: &Begun) -> Option<Begun> {
-        let mut own = other.clone();
-        for (opened, &(_, place)) in own.ranges.iter_mut().zip(&self.cohort.ranges) {
-            let Intent::Write(index) = &self.intents[usize::from(place)] else { return None };
-            let spec = &opened.array.spec;
-            (opened.selection, opened.shape) = index.resolve(&spec.shape, spec.item_bytes).ok()?;
-        }
-        Some(own)
+        let intents = || cohort.ranges.iter().map(|&(_, place)| &self.intents[usize::from(place)]);
+        let own = |other: Arc<Begun>| with_intents(&other, intents()).ok();
+        Ok(grant.map(|(grant, other)| (grant, other.and_then(own))))
     }
 
     /// Commits or stages the record of a transaction with these `ranges`. `None` if it must be sent alone.
@@ -162,7 +155,8 @@ impl Cohort {
             let joint = JointLock { user, batch, ranges, requesters };
             match self.node.submit(Command::JointLock(joint)).await {
                 Ok(Applied::GrantedJointly { version, granted, first_begun }) => {
-                    let grant = (version, first_begun.map(Arc::new));
+                    let peers = granted.iter().filter(|&&it| it).count();
+                    let grant = (Grant { version, peers }, first_begun.map(Arc::new));
                     for (responder, _) in responders.into_iter().zip(granted).filter(|it| it.1) {
                         self.node.count("locks_joint", 1);
                         drop(responder.send(Ok(grant.clone())));

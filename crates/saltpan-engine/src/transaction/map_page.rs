@@ -55,7 +55,7 @@ pub(crate) struct Entry {
 
 impl Page {
     pub(super) fn of(page: MapPage) -> Self {
-        let (mut entries, mut zeros) = (Vec::new(), Vec::new());
+        let (page, mut entries, mut zeros) = (page.decoded(), Vec::new(), Vec::new());
         for Piece { bytes, source } in page.pieces {
             match source {
                 Source::Hole | Source::Series { id: SeriesId::FILL, .. } => {}

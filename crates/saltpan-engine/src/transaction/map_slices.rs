@@ -150,6 +150,7 @@ mod tests {
             as_of,
             more_tiles,
             is_boxed: false,
+            mosaics: Vec::new(),
         })
     }
 

@@ -3,10 +3,11 @@
 //! These commands refuse nobody. A transaction that one of them does not serve sends its own command,
 //! and hears from that what became of it.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error as _;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{LockOwner, SeenLength};
-use crate::{ArrayId, Incarnation, Intent, NodeId, Series, Tile, TxnId, User};
+use crate::{ArrayId, Incarnation, Intent, NodeId, Series, Tile, TileTable, TxnId, User};
 
 /// The most transactions in a joint command.
 pub const MAX_JOINT_TXNS: usize = 128;
@@ -62,5 +63,16 @@ pub struct JointWrite {
     /// That array.
     pub array: ArrayId,
     /// By start, each after the place of its transaction. Runs are among them.
+    #[serde(serialize_with = "pack", deserialize_with = "unpack")]
     pub tiles: Vec<(u8, Tile)>,
+}
+
+fn pack<S: Serializer>(tiles: &[(u8, Tile)], serializer: S) -> Result<S::Ok, S::Error> {
+    TileTable::new(tiles.iter().map(|(place, tile)| (tile, (*place).into()))).serialize(serializer)
+}
+
+fn unpack<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<(u8, Tile)>, D::Error> {
+    let tiles = TileTable::deserialize(deserializer)?.tiles();
+    let tiles = tiles.ok_or_else(|| D::Error::custom("a table of tiles is malformed"))?;
+    Ok(tiles.into_iter().map(|(tile, place)| (place as u8, tile)).collect())
 }

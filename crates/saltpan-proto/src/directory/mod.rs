@@ -24,8 +24,8 @@ pub use joint::{JointCommit, JointLock, JointWrite, MAX_JOINT_TXNS, Requester};
 pub use membership::{DrainMode, Member, Membership, NodeState};
 pub use numbering::Numbering;
 pub use query::{
-    Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources, PinQuery, Query,
-    SeriesVerdict, Verdict,
+    Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PageMosaic, PartSources, PinQuery,
+    Query, SeriesVerdict, Verdict,
 };
 pub use rings::{Home, RINGS, Rings};
 pub use slowness::{Finding, PeerReport, Slowness};

@@ -12,7 +12,7 @@ use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, Declared, Doubt, Error, Grid, GroupInfo, Incarnation,
     Index, NodeId, Opened, Outcome, Page, Piece, PinnedArray, Result, Series, SeriesId, SeriesKey,
-    ShardKey, SnapshotSummary, Tile, TreePage, TxnId, User, Version,
+    ShardKey, SnapshotSummary, Tile, TileTable, TreePage, TxnId, User, Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -88,6 +88,8 @@ pub enum Query {
     Accepted { uid: u32 },
     /// The users whose arrays have become this user's, each with the last version at which one left them.
     Givers { uid: u32 },
+    /// The directory's version. Asked for the newest, it is Raft's read index.
+    Version,
 }
 
 /// The answer to a [`Query`].
@@ -132,6 +134,7 @@ pub enum Answer {
     Holds,
     Accepted,
     Givers(Vec<(u32, Version)>),
+    Version(Version),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
@@ -186,6 +189,9 @@ pub struct Begun {
     /// The arrays that the user may read at [`BeginQuery::at`] only if they already have a view of that
     /// version. The node must check that: see [`Query::Holds`].
     pub for_holders: Vec<ArrayId>,
+    /// Some range lies among many tiles, and has got no [boxed](MapPage::is_boxed) page. A smaller one might.
+    #[serde(default)]
+    pub lacks_boxed_page: bool,
 }
 
 /// Outside these `spans`, an array's map is the same at every version from `from` to `to`.
@@ -235,12 +241,38 @@ pub struct MapPage {
     /// It speaks only for the bytes of the range that it came with, so no other may use it. It covers
     /// that range's whole span.
     pub is_boxed: bool,
+    /// More tiles of a boxed page, until it is [decoded](Self::decoded).
+    #[serde(default)]
+    pub mosaics: Vec<PageMosaic>,
+}
+
+/// Tiles that lie side by side, as the directory keeps them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageMosaic {
+    /// Whether they are of a page's `tiles`, its `overlay` or what is `staged`, counted from 0.
+    pub layer: u8,
+    /// Only those that meet this box matter. See [`Tile::corners`].
+    pub corners: [u64; 2],
+    pub table: TileTable,
 }
 
 impl MapPage {
-    /// How many pieces and tiles it lists.
+    /// How many pieces, tiles and mosaics it lists.
     pub fn entries(&self) -> usize {
-        self.pieces.len() + self.tiles.len() + self.overlay.len() + self.staged.len()
+        let tiles = self.tiles.len() + self.overlay.len() + self.staged.len();
+        self.pieces.len() + tiles + self.mosaics.len()
+    }
+
+    /// The same page, with tiles in place of its mosaics.
+    pub fn decoded(mut self) -> Self {
+        for PageMosaic { layer, corners, table } in std::mem::take(&mut self.mosaics) {
+            let bounds = self.grid.between(corners);
+            let members = table.tiles().expect("a voter encoded it").into_iter().map(|it| it.0);
+            let layers = [&mut self.tiles, &mut self.overlay, &mut self.staged];
+            layers[usize::from(layer)]
+                .extend(members.filter(|it| self.grid.may_meet(it.corners(), &bounds)));
+        }
+        self
     }
 
     /// Takes in the answer that goes on from [`Self::more_tiles`]. A tile that had not been sent may

@@ -155,6 +155,11 @@ fn check_error(
     let uses_scratch = txn.tiles.iter().any(|tile| tile.array == Array::Scratch);
     let after_any_fault = || history.is_excused(Duration::ZERO..returned, |_| true);
     let (is_allowed, promise) = match error {
+        Error { kind: ErrorKind::RangeLost(lost), name: Some(array), .. }
+            if txn.begun().is_none() && !declares_any(txn, array, lost) =>
+        {
+            (false, Promise::Progress)
+        }
         Error { kind: ErrorKind::RangeLost(_), name: Some(array), .. }
             if *array == Array::Scratch.name() =>
         {
@@ -181,6 +186,16 @@ fn check_error(
     } else {
         promise.broken(format!("{} got {error:?} at {returned:.3?}", txn.describe()))
     }
+}
+
+/// Whether a transaction reads any of these bytes of an array.
+fn declares_any(txn: &Txn, array: &str, bytes: &Range<u64>) -> bool {
+    let (start, end) = (bytes.start as usize, bytes.end as usize);
+    let reading =
+        txn.tiles.iter().filter(|it| matches!(it.purpose, Purpose::Read | Purpose::Update));
+    let of_array = reading.filter(|it| it.array.name() == array);
+    let mut runs = of_array.flat_map(|it| it.runs(end.next_multiple_of(it.array.row_bytes())));
+    runs.any(|run| run.start < end && start < run.end)
 }
 
 /// A batch that commits was open until its end call.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use saltpan_proto::Result;
 use saltpan_proto::directory::{Command, Maintenance};
+use tokio::time::sleep;
 
 use super::{OpenBatch, Program, RANKS, Record, SLABS};
 use crate::arrays::{Array, Purpose, Slice, Tile};
@@ -20,6 +21,29 @@ impl Program {
             let join = Maintenance::JoinTiles { array: ids[Array::Field as usize] };
             let _ =
                 self.node.control.submit(Command::Maintenance(join), Duration::from_secs(1)).await;
+        }
+    }
+
+    /// Has the ranks read neighbouring boxes, about when the steps commit. Some come a little late.
+    pub(super) async fn read_halos(self) {
+        let rng = &self.rng;
+        while self.await_sweep().await {
+            sleep(rng.millis(0..300)).await;
+            let array = if rng.percent(60) { Array::Field } else { Array::Scratch };
+            let (height, width, _) = array.geometry();
+            let top = rng.index(height - 2);
+            let read = async |rank: usize| {
+                if rng.percent(40) {
+                    sleep(rng.millis(0..40)).await;
+                }
+                let first = rank * width / RANKS;
+                let (rows, columns) = (Slice::of(top..top + 3), Slice::of(first..first + 2));
+                let tile = Tile { array, purpose: Purpose::Read, rows, columns };
+                let common = Tile::of_rows(Array::Pulse, Purpose::Read, Slice::of(0..1));
+                let script = Script { tiles: vec![tile, common], ..Script::plain(tile) };
+                drop(self.perform(script).await);
+            };
+            join_all(Vec::from_iter((0..RANKS).map(read))).await;
         }
     }
 
