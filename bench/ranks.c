@@ -5,7 +5,9 @@
 //
 // There is one process for each node, and each of its threads stands for several ranks. A rank's tile
 // has 16 x SIDE x SIDE cells. STEPS has a letter for each step: t writes tiles and s slabs, as plain
-// transactions, and T and S do so as the parts of one batch.
+// transactions, and T and S do so as the parts of one batch. In u and U, each rank updates its tile and
+// declares that it reads a halo, as a stencil does. A node's threads then take neighbouring tiles and keep
+// in step, so that each of their waves is like a node of its own. One rank in 17 reads its halo back.
 //
 // After each step every cell is read back. A rank that committed must find the step's values. A commit
 // whose outcome is unknown is asked about first. After each phase the program prints a line of JSON and
@@ -29,7 +31,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { LEVELS = 16, MOST_VARIABLES = 16 };
+enum { LEVELS = 16, MOST_VARIABLES = 16, HALO_READ_BY_ONE_IN = 17 };
 enum phase { BEGIN, WRITE, END, CHECK, PHASES };
 static const char *const PHASE_NAMES[PHASES] = {"begin", "write", "end", "check"};
 
@@ -43,6 +45,7 @@ static int nodes, threads, px, ranks, variables, side, node;
 static long rows, columns, cells_per_rank;
 static pid_t conductor;
 static int is_one_of_many;
+static pthread_barrier_t wave;
 static char group[48];
 static const char *steps;
 static saltpan_pool *pool;
@@ -86,8 +89,10 @@ static double now_s(void) {
 
 struct box { saltpan_slice axes[3]; };
 
+static int is_stencil(int step) { return tolower(steps[step]) == 'u'; }
+
 static struct box box_of(int rank, int step) {
-    if (tolower(steps[step]) == 't') {
+    if (tolower(steps[step]) != 's') {
         long y = (long)rank / px * side, x = (long)rank % px * side;
         return (struct box){{{0, LEVELS, 1}, {y, y + side, 1}, {x, x + side, 1}}};
     }
@@ -95,9 +100,17 @@ static struct box box_of(int rank, int step) {
     return (struct box){{{level, level + 1, 1}, {y, y + rows / per_level, 1}, {0, columns, 1}}};
 }
 
-// Noise that depends on the step, the variable and the cell's place in the array.
-static void generate(uint32_t *cells, int rank, int step, int variable) {
-    struct box box = box_of(rank, step);
+static struct box with_halo(struct box box) {
+    for (int axis = 1; axis < 3; axis++) {
+        box.axes[axis].start -= box.axes[axis].start > 0;
+        box.axes[axis].stop += box.axes[axis].stop < (axis == 1 ? rows : columns);
+    }
+    return box;
+}
+
+// Noise that depends on the step, the variable and the cell's place in the array. Gives the count of cells.
+static long generate(uint32_t *cells, struct box box, int step, int variable) {
+    uint32_t *first = cells;
     uint64_t salt = (uint64_t)(step * MOST_VARIABLES + variable + 1) << 48;
     for (long z = box.axes[0].start; z < box.axes[0].stop; z++)
         for (long y = box.axes[1].start; y < box.axes[1].stop; y++)
@@ -105,19 +118,24 @@ static void generate(uint32_t *cells, int rank, int step, int variable) {
                 uint64_t mixed = (salt + (z * rows + y) * columns + x) * 0x9e3779b97f4a7c15;
                 *cells++ = (mixed ^ mixed >> 29) * 0xbf58476d1ce4e5b9 >> 32;
             }
+    return cells - first;
 }
 
 static saltpan_txn *begin(int rank, int step, int writes) {
-    saltpan_range ranges[MOST_VARIABLES];
-    struct box box = box_of(rank, step);
+    saltpan_range ranges[2 * MOST_VARIABLES];
+    struct box box = box_of(rank, step), halo = with_halo(box);
+    int declared = is_stencil(step) ? 2 * variables : variables;
     for (int v = 0; v < variables; v++) {
         ranges[v] = writes ? saltpan_write(arrays[v], 0, LEVELS) : saltpan_read(arrays[v], 0, LEVELS);
+        if (writes && is_stencil(step)) ranges[v] = saltpan_update(arrays[v], 0, LEVELS);
         memcpy(ranges[v].index, box.axes, sizeof box.axes);
+        ranges[variables + v] = saltpan_read(arrays[v], 0, LEVELS);
+        memcpy(ranges[variables + v].index, halo.axes, sizeof halo.axes);
     }
     saltpan_txn *txn = NULL;
     int status = writes && isupper(steps[step])
-                     ? saltpan_begin_part(pool, shared->batch, ranges, variables, NULL, &txn)
-                     : saltpan_begin(pool, ranges, variables, NULL, &txn);
+                     ? saltpan_begin_part(pool, shared->batch, ranges, declared, NULL, &txn)
+                     : saltpan_begin(pool, ranges, declared, NULL, &txn);
     if (status) count(writes ? &shared->failed : &shared->unread, "failed begin");
     return status ? NULL : txn;
 }
@@ -125,7 +143,7 @@ static saltpan_txn *begin(int rank, int step, int writes) {
 // Gives NULL, and has released the transaction, if a store fails.
 static saltpan_txn *store(saltpan_txn *txn, int rank, int step, uint32_t *cells) {
     for (int v = 0; txn && v < variables; v++) {
-        generate(cells, rank, step, v);
+        generate(cells, box_of(rank, step), step, v);
         if (saltpan_copy_in(txn, v, 0, cells, cells_per_rank * sizeof *cells)) {
             count(&shared->failed, "failed store");
             saltpan_release(txn);
@@ -157,10 +175,18 @@ static void check(int rank, int step, int has_committed, uint32_t *found, uint32
             count(&shared->unread, "failed read");
             continue;
         }
-        generate(written, rank, step, v);
+        generate(written, box_of(rank, step), step, v);
         long equal = 0;
         for (long at = 0; at < cells_per_rank; at++) equal += found[at] == written[at];
         if (has_committed ? equal != cells_per_rank : equal > 2) count(&shared->wrong, "wrong tile");
+    }
+    if (txn && is_stencil(step) && rank % HALO_READ_BY_ONE_IN == 0 && !shared->failed && !shared->unknown) {
+        int v = rank % variables;
+        size_t bytes = generate(written, with_halo(box_of(rank, step)), step, v) * sizeof *found;
+        if (saltpan_copy_out(txn, variables + v, 0, found, bytes))
+            count(&shared->unread, "failed read");
+        else if (memcmp(found, written, bytes))
+            count(&shared->wrong, "wrong halo");
     }
     if (txn) saltpan_end(txn);
 }
@@ -169,17 +195,20 @@ static void *run_thread(void *number) {
     int each = ranks / nodes / threads, first = (node * threads + (intptr_t)number) * each;
     saltpan_txn **txns = calloc(each, sizeof *txns);
     char *has_committed = calloc(each, 1);
-    uint32_t *cells = malloc(2 * cells_per_rank * sizeof *cells);
+    long most_cells = LEVELS * (side + 2L) * (side + 2);
+    uint32_t *cells = malloc(2 * most_cells * sizeof *cells);
     meet();
     for (int step = 0; steps[step]; step++)
         for (enum phase phase = BEGIN; phase < PHASES; phase++) {
             meet();
-            for (int k = 0, rank = first; k < each; k++, rank++) {
+            for (int k = 0; k < each; k++) {
+                int rank = is_stencil(step) ? (k * nodes + node) * threads + (intptr_t)number : first + k;
+                if (is_stencil(step)) pthread_barrier_wait(&wave);
                 if (phase == BEGIN) txns[k] = begin(rank, step, 1);
                 if (phase == WRITE) txns[k] = store(txns[k], rank, step, cells);
                 if (phase == END) has_committed[k] = txns[k] && end(txns[k]);
                 if (phase == CHECK)
-                    check(rank, step, has_committed[k] && shared->is_published, cells, cells + cells_per_rank);
+                    check(rank, step, has_committed[k] && shared->is_published, cells, cells + most_cells);
             }
             meet();
         }
@@ -195,6 +224,7 @@ static void run_node(const char *path) {
         int64_t shape[] = {LEVELS, rows, columns};
         require(!saltpan_create(pool, name, "u4", 3, shape, SALTPAN_EXIST_OK, &arrays[v]), "create");
     }
+    pthread_barrier_init(&wave, NULL, threads);
     pthread_t *started = calloc(threads, sizeof *started);
     for (intptr_t t = 0; t < threads; t++)
         require(!pthread_create(&started[t], NULL, run_thread, (void *)t), "a thread");

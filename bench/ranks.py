@@ -2,7 +2,8 @@
 
     python bench/ranks.py [--grid 64x64] [--variables 10] [--steps ttst] [--side 16] [--nodes 16]
 
-In --steps, t is a step on tiles and s one on slabs; T and S write them as the parts of a batch.
+In --steps, t is a step on tiles and s one on slabs; in u the ranks update their tiles and read
+halos, as a stencil does. T, S and U write them as the parts of a batch.
 A rank's piece of a variable has 64 * side * side bytes. Meanwhile another user commits 4 KiB 20
 times a second; that user has an id of its own only if root runs this. Its extents count
 towards the mean, unless there are --idle-nodes. The last line is JSON.
@@ -18,7 +19,7 @@ from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-from standins import MIB, NOBODY, StandIns, running
+from standins import MIB, NOBODY, StandIns, running, wait_until
 
 FAULTS = ("unknown", "failed", "unread", "wrong")
 BYSTANDER = """
@@ -42,8 +43,9 @@ def cost_between(before: Figures, after: Figures, rank_nodes: int) -> Figures:
         nodes = zip(before["nodes"], after["nodes"], strict=True)
         return [(new.get(counter) or 0) - (old.get(counter) or 0) for old, new in nodes]
 
+    leader = next(at for at, node in enumerate(after["nodes"]) if node["leader"])
     return {
-        "leader_cpu_s": round(max(gains("directory_cpu_us")) / 1e6, 2),
+        "leader_cpu_s": round(gains("directory_cpu_us")[leader] / 1e6, 2),
         "nodes_cpu_s": round(sum(gains("cpu_us")) / 1e6, 2),
         "directory_kib": sum(user["directory_bytes"] for user in after["users"].values()) >> 10,
         "versions": after["version"] - before["version"],
@@ -78,6 +80,7 @@ def summarize(phases: list[Figures]) -> Figures:
         "begin_and_end_s": each_step("s"),
         "leader_cpu_s": each_step("leader_cpu_s"),
         "read_back_s": [phase["s"] for phase in phases[3::4]],
+        "read_back_leader_cpu_s": [phase["leader_cpu_s"] for phase in phases[3::4]],
         "mean_extent_mib": round(mib / max(extents, 1), 3),
     } | {name: phases[-1][name] for name in FAULTS}
 
@@ -91,6 +94,16 @@ def build_model(stand_ins: StandIns, scratch: str) -> str:
     return program
 
 
+def set_voters_apart(stand_ins: StandIns, voters: range) -> None:
+    """Has these nodes, which hold nothing yet, only keep the directory."""
+    for node in voters:
+        stand_ins.wait_for_health()
+        stand_ins.stop(node)
+        stand_ins.up("--node", node, "--memory", "8GiB", "--set", "directory_only=true")
+    wanted = [node in voters for node in range(voters.stop)]
+    wait_until(lambda: stand_ins.counters("voter") == wanted, "the votes to move")
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--grid", default="64x64", help="ranks along y and along x")
@@ -99,18 +112,22 @@ def main() -> int:
     parser.add_argument("--side", type=int, default=16)
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--idle-nodes", type=int, default=0, help="more, which run no ranks")
+    parser.add_argument("--voters", action="store_true", help="five more only keep the directory")
     parser.add_argument("--threads", type=int, default=128, help="for each node")
     parser.add_argument("--memory", default="2GiB", help="for each node")
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
     args = parser.parse_args()
     settings = [word for setting in args.set for word in ("--set", setting)]
+    storing = args.nodes + args.idle_nodes
+    voters = range(storing, storing + 5 * args.voters)
     with (
         tempfile.TemporaryDirectory() as scratch,
-        running(args.nodes + args.idle_nodes, *settings, memory=args.memory) as stand_ins,
+        running(voters.stop, *settings, memory=args.memory) as stand_ins,
     ):
+        if voters:
+            set_voters_apart(stand_ins, voters)
         program = build_model(stand_ins, scratch)
-        last_node = args.nodes + args.idle_nodes - 1
-        bystander = stand_ins.start(last_node, BYSTANDER, uid=None if os.getuid() else NOBODY)
+        bystander = stand_ins.start(storing - 1, BYSTANDER, uid=None if os.getuid() else NOBODY)
         bystander.hear()
         job = [args.nodes, args.threads, *args.grid.split("x"), args.variables, args.side]
         command = [program, stand_ins.dir, *job, args.steps]
