@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
+use itertools::Itertools;
 use saltpan_proto::directory::{Applied, Revised};
 use saltpan_proto::{ArrayId, Committed, Error, Grid, Piece, Reason, Result, Tile, TxnId, User};
 
@@ -106,6 +107,11 @@ impl Directory {
             Some(Phase::Open) => match self.split_for_batch(txn, budget) {
                 Split::Done { .. } => {}
                 Split::OutOfRoom => return Ok(Attempt::Crowded),
+                // The few splits that are always allowed use a small budget up. If later entries made
+                // them, the batch would creep on for ever, and its node never hear what it lacks.
+                Split::OutOfSteps if budget.wants_more() && self.lacks_room_to_split(txn) => {
+                    return Ok(Attempt::OverBudget);
+                }
                 Split::OutOfSteps => {
                     self.batches.set_phase(txn, Phase::Splitting);
                     return Ok(Attempt::Busy);
@@ -185,6 +191,12 @@ impl Directory {
         }
         checked.into_iter().for_each(|checked| self.apply_revision(&user, checked));
         Ok(Attempt::Busy)
+    }
+
+    fn lacks_room_to_split(&self, id: TxnId) -> bool {
+        let stagings = self.batches.get(id).into_iter().flat_map(|batch| &batch.staging);
+        let targets = stagings.filter_map(|it| self.arrays.get(it.target));
+        targets.map(|it| it.access.owner).dedup().any(|it| !self.shares().has_room_to_merge(it))
     }
 
     /// Names and attributes have no versions, so edits to them cannot be hidden until a later entry.

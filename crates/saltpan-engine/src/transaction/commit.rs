@@ -62,6 +62,7 @@ pub(super) async fn commit(
         staged: None,
         sent: Sent::Whole,
         is_costly: false,
+        is_crowded: false,
         packed: Packed::default(),
         peer: txn.peer.lock().take(),
         revised,
@@ -72,6 +73,7 @@ pub(super) async fn commit(
     let too_slow =
         || Error::refused("it could not be saved in time; see `saltpan status`, and run it again");
     let why_late = || txn.outgoing.failure().or_else(|| txn.outgoing.lack_of_room());
+    let why_late = || why_late().or_else(|| held.is_crowded.then(no_directory_memory));
     let committed = match published.unwrap_or_else(|_| Err(why_late().unwrap_or_else(too_slow))) {
         Ok(committed) => committed,
         Err(error) => {
@@ -115,6 +117,8 @@ struct Held<'a> {
     sent: Sent,
     /// The directory has found its one record too costly, so it is staged in small ones.
     is_costly: bool,
+    /// The last answer was that the directory has no memory for it.
+    is_crowded: bool,
     packed: Packed,
     /// Only its first record is offered for a joint one.
     peer: Option<Peer>,
@@ -336,7 +340,9 @@ async fn protect_and_publish(
         {
             return Ok(committed);
         }
-        match txn.node.control.submit(command, UNTIL_STOPPED).await {
+        let answer = txn.node.control.submit(command, UNTIL_STOPPED).await;
+        held.is_crowded = matches!(answer, Ok(Ok(Applied::Crowded)));
+        match answer {
             Ok(Ok(Applied::Committed(committed))) if staged_records > 0 => {
                 return with_own_appends(txn, committed);
             }
@@ -431,13 +437,17 @@ async fn wait_for_room(txn: &Transaction, answer: Applied, stop_at: Instant) -> 
         }
         let (node, unknown) = (&txn.node, Counter::default());
         node.refusals.note(txn.user.uid, Limit::DirectoryMemory, &unknown, node.host.now());
-        return Err(Error::no_space(
-            "this owner's arrays are in more pieces than the directory has memory for; write \
-             longer runs, delete arrays or snapshots, or give every node more memory",
-        ));
+        return Err(no_directory_memory());
     }
     sleep(CROWDED_PAUSE).await;
     Ok(())
+}
+
+fn no_directory_memory() -> Error {
+    Error::no_space(
+        "this owner's arrays are in more pieces than the directory has memory for; write longer runs, \
+         delete arrays or snapshots, or give every node more memory",
+    )
 }
 
 /// Makes a refusal final. A record that was sent may still land, and then only the directory can
