@@ -28,7 +28,6 @@ def test_a_wait_reports_the_truncation_that_removes_its_row(pool: saltpan.Pool, 
         truncation.join()
 
 
-@pytest.mark.open_bug("RCD4", raises=saltpan.Unavailable)
 @pytest.mark.parametrize("tiles", [(64, 64), (64,)], ids=["4096", "control"])
 def test_rows_can_be_truncated_while_many_tiles_of_others_are_locked(
     start_pool, tiles: tuple[int, ...]
@@ -69,7 +68,6 @@ def test_points_on_both_sides_of_lost_bytes_can_be_read_and_those_in_them_cannot
         array.vindex[:, j, i]
 
 
-@pytest.mark.open_bug("LED4", raises=saltpan.Refused, shows="often")
 @pytest.mark.parametrize("axis", [2, 1], ids=["columns", "control"])
 def test_tiles_over_strips_commit_or_get_no_space(start_pool, axis: int) -> None:
     pool = start_pool(5).connect()

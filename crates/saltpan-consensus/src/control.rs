@@ -23,7 +23,9 @@ use crate::client::{
 use crate::pool_view::Members;
 use crate::shared::Shared;
 use crate::store::StoreError;
-use crate::wire::{Call, Freshness, Reply, Submission, weight_kib};
+use crate::wire::{
+    COMMAND_EXPANSION, Call, Freshness, QUERY_EXPANSION, Reply, Submission, weight_kib,
+};
 use crate::{
     Config, DuplicateNode, Role, accept, duplicates, moves, renumbering, resume, supervisor,
     watermark,
@@ -134,7 +136,8 @@ impl Control {
         let way = self.submitter.choose_way(kind, &submission);
         let _share = match way {
             Way::Alone { .. } => {
-                self.wait_for_share(caller, record_bytes, COMMAND_ANSWER_KIB, within).await?
+                let memory_bytes = COMMAND_EXPANSION * record_bytes;
+                self.wait_for_share(caller, memory_bytes, COMMAND_ANSWER_KIB, within).await?
             }
             Way::Grouped(_) => None,
         };
@@ -368,7 +371,8 @@ impl Control {
         let attested = is_awaited.then(|| self.attesters.choose(&self.shared)).flatten();
         let attested = attested.map(|it| (it, query.clone()));
         let request = self.shared.request(Call::Ask { caller, query, freshness, hold_ms });
-        let share = self.wait_for_share(caller, request.head.len(), QUERY_ANSWER_KIB, within).await;
+        let memory_bytes = QUERY_EXPANSION * request.head.len();
+        let share = self.wait_for_share(caller, memory_bytes, QUERY_ANSWER_KIB, within).await;
         let _share = share.map_err(|silence| Error::unavailable(silence.why))?;
         if let Some((attested, query)) = attested {
             let call = Call::AskAttested { caller, query, attested: attested.clone() };
@@ -395,13 +399,13 @@ impl Control {
     async fn wait_for_share(
         &self,
         caller: Caller,
-        request_bytes: usize,
+        memory_bytes: usize,
         answer_kib: u64,
         within: Timeout,
     ) -> Result<Option<Permit>, NoAnswer> {
         // Waiters are idle for most of their time, and the engine bounds their number.
         let Caller::User(uid) = caller else { return Ok(None) };
-        let share = self.under_way.take(caller, weight_kib(request_bytes, answer_kib, SHARE_KIB));
+        let share = self.under_way.take(caller, weight_kib(memory_bytes, answer_kib, SHARE_KIB));
         within.run(&self.shared, share).await.ok_or_else(|| NoAnswer {
             maybe_logged: false,
             why: format!(

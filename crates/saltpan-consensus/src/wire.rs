@@ -22,11 +22,15 @@ use crate::voter_set::VoterSet;
 
 pub(crate) const LEADER_POLL_HOLD: Duration = Duration::from_millis(300);
 
-/// The memory that a request takes once it is decoded, and `extra_kib`. At most half of the caller's
+/// The memory that each byte of a question takes once it is decoded,
+pub(crate) const QUERY_EXPANSION: usize = 8;
+/// and of a command, which is copied a few times but stays encoded until it is applied.
+pub(crate) const COMMAND_EXPANSION: usize = 4;
+
+/// What a request counts as that takes this much memory, and `extra_kib`. At most half of the caller's
 /// share, so that small calls cannot keep the largest out for ever.
-pub(crate) fn weight_kib(request_bytes: usize, extra_kib: u64, share_kib: u64) -> u64 {
-    const EXPANSION: u64 = 8;
-    (request_bytes as u64 * EXPANSION / 1024 + extra_kib).min(share_kib / 2)
+pub(crate) fn weight_kib(memory_bytes: usize, extra_kib: u64, share_kib: u64) -> u64 {
+    (memory_bytes as u64 / 1024 + extra_kib).min(share_kib / 2)
 }
 
 /// Every request and response carries news, so that it spreads without messages of its own.

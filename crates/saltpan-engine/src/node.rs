@@ -47,6 +47,7 @@ use crate::transaction::begin_queue::BeginQueue;
 use crate::transaction::map::MapCache;
 use crate::transaction::recent_arrays::RecentArrays;
 use crate::transaction::unsaved::Catalog;
+use crate::transaction::usual_sizes::UsualSizes;
 use crate::waiting::Waiting;
 
 /// How long a call waits for the directory. It outlasts a failover, and leaves time to answer
@@ -60,7 +61,7 @@ pub(crate) const REBUILDS_AT_ONCE: usize = 4;
 pub(crate) const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 
 /// A user and their groups, a batch, each range's array and intent, and whether each intent reads and writes.
-type CohortKey = (u32, Vec<u32>, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
+pub(crate) type CohortKey = (u32, Vec<u32>, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
 
 pub(crate) struct Node {
     pub config: Config,
@@ -79,6 +80,8 @@ pub(crate) struct Node {
     pub pack_groups: Registry<(u32, ArrayId, Option<TxnId>)>,
     /// The transactions that may share log entries.
     pub cohorts: Registry<CohortKey>,
+    /// Their keys have no batch, since each step may have its own.
+    pub cohort_sizes: UsualSizes<CohortKey>,
     pub waiting: Waiting,
     /// What jobs have written here since their last saves, and how much of that is in memory.
     pub unsaved: Catalog,
@@ -154,6 +157,7 @@ impl Node {
             pins: Pins::default(),
             pack_groups: Registry::new(),
             cohorts: Registry::new(),
+            cohort_sizes: UsualSizes::default(),
             open_writes: OpenWrites::default(),
             begins: BeginQueue::default(),
             waiting: Waiting::default(),

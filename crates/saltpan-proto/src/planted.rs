@@ -26,6 +26,8 @@ pub enum Bug {
     SharedLoss,
     /// A voter shows a commit that three nodes alone have recorded.
     NoFourthRecord,
+    /// A joint commit also decides the ranks that were only granted their locks with its own.
+    SharedOutcome,
 }
 
 #[cfg(feature = "planted")]

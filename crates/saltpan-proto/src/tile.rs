@@ -30,11 +30,13 @@ pub struct Tile {
 
 impl Tile {
     /// Names its box: tiles of one array have the same box if they have the same corners.
+    #[inline]
     pub fn corners(&self) -> [u64; 2] {
         self.corners
     }
 
     /// All of it but where its source starts.
+    #[inline]
     pub fn shape(&self) -> [u64; 5] {
         [self.span.start, self.span.end, self.corners[0], self.corners[1], self.source_corner]
     }

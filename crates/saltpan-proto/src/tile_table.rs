@@ -1,24 +1,21 @@
 //! Many tiles in a few bytes.
 //!
-//! A tile is a row of eight numbers. Each column is kept as differences, with repeats counted. So a
-//! regular lattice whose bytes follow each other in a series takes a few dozen bytes, however many tiles
-//! it has. The directory keeps its mosaics so, and they travel so in the log and in pages.
+//! A tile is a row of eight numbers, and those are stored by [column](crate::columns). So a regular
+//! lattice whose bytes follow each other in a series takes a few dozen bytes, however many tiles it has.
+//! The directory keeps its mosaics so, and they travel so in the log and in pages.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{SeriesId, Source, Tile, codec};
-
-/// A few bytes must not become any amount of memory.
-const MAX_TILES: usize = 64 << 10;
+use crate::{SeriesId, Source, Tile, columns};
 
 /// The columns after the five of a tile's [shape](Tile::shape).
 const SERIES: usize = 5;
 const OFFSET: usize = 6;
 const TAG: usize = 7;
-type Row = [u64; 8];
+const WIDTH: usize = 8;
 /// The number of a hole's series.
 const NO_SERIES: u64 = u64::MAX;
 
@@ -37,20 +34,25 @@ impl TileTable {
     /// Encodes tiles, in this order.
     pub fn new<'a>(tiles: impl Iterator<Item = (&'a Tile, u64)>) -> Self {
         // Each series has its number, and the offset of the last tile in it.
-        let (mut series, mut seen) = (Vec::new(), BTreeMap::new());
+        let (mut series, mut offsets, mut numbers) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut number = 0;
         let row = |(tile, tag): (&Tile, u64)| {
             let [a, b, c, d, e] = tile.shape();
             let Source::Series { id, offset } = tile.source else {
                 return [a, b, c, d, e, NO_SERIES, 0, tag];
             };
-            let (number, last) = seen.entry(id).or_insert_with(|| {
-                series.push(id);
-                (series.len() as u64 - 1, 0)
-            });
-            [a, b, c, d, e, *number, offset.wrapping_sub(std::mem::replace(last, offset)), tag]
+            if series.get(number) != Some(&id) {
+                number = *numbers.entry(id).or_insert_with(|| {
+                    series.push(id);
+                    offsets.push(0);
+                    series.len() - 1
+                });
+            }
+            let last = std::mem::replace(&mut offsets[number], offset);
+            [a, b, c, d, e, number as u64, offset.wrapping_sub(last), tag]
         };
         let rows = Vec::from_iter(tiles.map(row));
-        Self { count: rows.len(), series, columns: encode(&rows) }
+        Self { count: rows.len(), series, columns: columns::encode(rows.as_flattened(), WIDTH) }
     }
 
     /// Its tiles and their tags. `None` if it is malformed.
@@ -60,10 +62,9 @@ impl TileTable {
 
     /// [`Self::tiles`], from the parts of a table.
     pub fn tiles_of(count: usize, series: &[SeriesId], columns: &[u8]) -> Option<Vec<(Tile, u64)>> {
-        let (mut offsets, mut tiles) = (vec![0u64; series.len()], Vec::new());
-        let rows = decode(columns, count)?;
-        tiles.reserve_exact(rows.len());
-        for row @ [a, b, c, d, e, ..] in rows {
+        let rows = columns::decode(columns, count, WIDTH)?;
+        let (mut offsets, mut tiles) = (vec![0u64; series.len()], Vec::with_capacity(count));
+        for row @ &[a, b, c, d, e, ..] in rows.as_chunks::<WIDTH>().0 {
             let mut source = Source::Hole;
             if row[SERIES] != NO_SERIES {
                 let offset = offsets.get_mut(row[SERIES] as usize)?;
@@ -76,45 +77,12 @@ impl TileTable {
     }
 }
 
-/// Each difference is doubled. If it repeats, it is made odd, and followed by its count.
-fn encode(rows: &[Row]) -> Bytes {
-    let mut numbers = Vec::<i128>::new();
-    for column in 0..=TAG {
-        let (mut last, mut rest) = (0u64, rows);
-        while let Some(first) = rest.first() {
-            let step = first[column].wrapping_sub(last);
-            let goes_on = |pair: &&[Row]| pair[1][column].wrapping_sub(pair[0][column]) == step;
-            let count = 1 + rest.windows(2).take_while(goes_on).count();
-            numbers.push(2 * i128::from(step as i64) + i128::from(count > 1));
-            numbers.extend((count > 1).then_some(count as i128));
-            (last, rest) = (rest[count - 1][column], &rest[count..]);
-        }
-    }
-    codec::encode(&numbers)
-}
-
-fn decode(columns: &[u8], count: usize) -> Option<Vec<Row>> {
-    let mut numbers = codec::decode::<Vec<i128>>(columns).ok()?.into_iter();
-    let mut rows = (count <= MAX_TILES).then(|| vec![Row::default(); count])?;
-    for column in 0..=TAG {
-        let (mut value, mut rest) = (0u64, &mut rows[..]);
-        while !rest.is_empty() {
-            let number = numbers.next()?;
-            let repeats = if number & 1 == 1 { numbers.next()? as usize } else { 1 };
-            for row in rest.split_off_mut(..repeats)? {
-                value = value.wrapping_add((number >> 1) as u64);
-                row[column] = value;
-            }
-        }
-    }
-    Some(rows)
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::codec;
 
     proptest! {
         #[test]

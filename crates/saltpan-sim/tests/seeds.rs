@@ -340,7 +340,7 @@ fn a_seed_replays_exactly() {
 fn assert_caught(bug: Bug, promise: Promise) {
     let first = match bug {
         Bug::TrustedRecovery => FIRST_LOST_COMMIT_SEED,
-        Bug::NoReadIndex | Bug::LateBegin | Bug::SharedLoss => FIRST_HALO_SEED,
+        Bug::NoReadIndex | Bug::LateBegin | Bug::SharedLoss | Bug::SharedOutcome => FIRST_HALO_SEED,
         _ => 0,
     };
     let caught = OnceLock::new();
@@ -399,4 +399,9 @@ fn a_begin_that_joins_a_question_under_way_is_caught() {
 #[test]
 fn a_loss_that_fails_a_neighbour_is_caught() {
     assert_caught(Bug::SharedLoss, Promise::Progress);
+}
+
+#[test]
+fn a_commit_that_decides_a_neighbour_is_caught() {
+    assert_caught(Bug::SharedOutcome, Promise::Visible);
 }

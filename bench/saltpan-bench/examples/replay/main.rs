@@ -82,15 +82,16 @@ impl Replay {
                 nodes.iter_mut().for_each(|node| node.prepare(phase, step));
                 tokio::time::sleep(Duration::from_millis(self.pause_ms)).await;
                 let (leader, before) = (pool.leader()?, pool.voters_cpu_s().await?);
-                let started = Instant::now();
+                let (first, started) = (pool.version().await?, Instant::now());
                 let run = |node: Node| tokio::spawn(on_behalf_of(job.user.uid, node.run(phase)));
                 let done = try_join_all(nodes.into_iter().map(run)).await?;
                 let (took_s, after) = (started.elapsed().as_secs_f64(), pool.voters_cpu_s().await?);
+                let entries = pool.version().await?.0 - first.0;
                 nodes = done.into_iter().collect::<Result<_>>().context(name)?;
                 check(&mut nodes, phase, step)?;
                 ensure!(pool.leader()? == leader, "the lead changed during step {step}");
                 let used_s = after[leader] - before[leader];
-                print!("{name} {took_s:.2} s, leader {used_s:.2} s; ");
+                print!("{name} {took_s:.2} s, leader {used_s:.2} s, {entries} entries; ");
                 (step_s, leader_s) = (step_s + took_s, leader_s + used_s);
             }
             println!("step {step}");

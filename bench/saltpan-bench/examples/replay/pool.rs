@@ -13,7 +13,7 @@ use saltpan_consensus::{Config, Control, Freshness, found};
 use saltpan_flash::DirectDisk;
 use saltpan_net::{NetConfig, PoolKey, TcpNetwork};
 use saltpan_proto::directory::{
-    Applied, Coding, Command, Heartbeat, Query, REBOOT_GRACE, heartbeat_interval,
+    Answer, Applied, Coding, Command, Heartbeat, Query, REBOOT_GRACE, heartbeat_interval,
 };
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{Incarnation, NodeId, VOTERS, Version};
@@ -176,6 +176,13 @@ impl Pool {
         // Until every node has heard of every other, heartbeats are much larger than usual.
         sleep(2 * heartbeat_interval(members.len())).await;
         Ok(Self { voters, members })
+    }
+
+    pub async fn version(&self) -> Result<Version> {
+        match self.voters[0].control.ask(Query::Version, Freshness::Newest, WITHIN).await? {
+            Answer::Version(version) => Ok(version),
+            other => bail!("the leader answered {other:?}"),
+        }
     }
 
     /// Its place among the voters.

@@ -1,9 +1,10 @@
 //! Loads a 60 TB map on 512 nodes and measures the directory, on one thread.
 //!
-//!     cargo run --release -p saltpan-directory --example scale [-- --ordered-ids | --ranks]
+//!     cargo run --release -p saltpan-directory --example scale [-- --ordered-ids | --ranks | --barriers]
 //!
 //! With `--ordered-ids` each extent has a record and an entry of its own, and only their ids are in
-//! order. That is the cheap alternative to series. With `--ranks` it runs [`ranks`] instead.
+//! order. That is the cheap alternative to series. With `--ranks` it runs [`ranks`] instead. With
+//! `--barriers` it only rewrites 60 TB in small extents, and 2 PB in large ones, all in wide stripes.
 
 mod ranks;
 
@@ -42,8 +43,26 @@ fn rate(what: &str, count: u64, mut work: impl FnMut(u64)) {
     println!("{what:<58} {:>10.0}/s {each:>10.1?} each", 1.0 / each.as_secs_f64());
 }
 
+/// The pool, and the job that sweeps the field.
+#[derive(Clone, Copy)]
+struct Site {
+    nodes: u32,
+    ranks: u64,
+    slab_bytes: u64,
+    extent_bytes: u64,
+    layout: Layout,
+}
+
+impl Default for Site {
+    fn default() -> Self {
+        let (slab_bytes, extent_bytes) = (SLAB_BYTES, EXTENT_BYTES);
+        Self { nodes: NODES, ranks: RANKS, slab_bytes, extent_bytes, layout: LAYOUT }
+    }
+}
+
 #[derive(Default)]
 struct Bench {
+    site: Site,
     directory: Directory,
     sequences: Vec<u64>,
     seed: u64,
@@ -66,7 +85,7 @@ impl Bench {
     }
 
     fn txn(&mut self) -> TxnId {
-        let node = NodeId(self.random() as u32 % NODES);
+        let node = NodeId(self.random() as u32 % self.site.nodes);
         self.txn_on(node)
     }
 
@@ -79,12 +98,12 @@ impl Bench {
         }
     }
 
-    fn new(has_ordered_ids_only: bool) -> Self {
-        let sequences = vec![0; NODES as usize];
-        let mut bench = Self { sequences, has_ordered_ids_only, ..Self::default() };
-        for node in (0..NODES).map(NodeId) {
+    fn new(site: Site, has_ordered_ids_only: bool) -> Self {
+        let sequences = vec![0; site.nodes as usize];
+        let mut bench = Self { site, sequences, has_ordered_ids_only, ..Self::default() };
+        for node in (0..site.nodes).map(NodeId) {
             let (address, domain) = (format!("node-{node}:7000"), node.to_string());
-            let (after, capacity_bytes) = (Incarnation(0), 1 << 40);
+            let (after, capacity_bytes) = (Incarnation(0), 1 << 44);
             bench.apply(Command::Join {
                 node,
                 after,
@@ -96,7 +115,9 @@ impl Bench {
             });
             bench.apply(Command::Ready { node, incarnation: bench.incarnation(node) });
         }
-        for (fresh_id, shape) in [(FIELD, vec![RANKS * SLAB_BYTES]), (GRID, vec![4096, 1 << 20])] {
+        for (fresh_id, shape) in
+            [(FIELD, vec![site.ranks * site.slab_bytes]), (GRID, vec![4096, 1 << 20])]
+        {
             bench.create(fresh_id, ArraySpec::of_bytes(&fresh_id.to_string(), &shape));
         }
         bench
@@ -135,19 +156,20 @@ impl Bench {
     /// Locks some bytes of the field, and makes the record that overwrites them. As a node does, it
     /// draws a random id, compresses, and takes four copysets in turn.
     fn record(&mut self, bytes: Range<u64>) -> Command {
+        let site = self.site;
         let txn = self.lock(FIELD, vec![Axis::range(bytes.start as i64, bytes.end as i64)]);
         let (id, mut incarnations) = ([(); 3].map(|()| self.random() as u32), BTreeSet::new());
         let (mut extents, mut pieces) = (Vec::new(), Vec::new());
-        for (number, start) in (0..).zip(bytes.clone().step_by(EXTENT_BYTES as usize)) {
+        for (number, start) in (0..).zip(bytes.clone().step_by(site.extent_bytes as usize)) {
             let (series, number_in_it) = match self.has_ordered_ids_only {
                 true => (SeriesId([id[0], id[1], number]), 0),
                 false => (SeriesId(id), number),
             };
-            let len = EXTENT_BYTES.min(bytes.end - start);
-            let layout = if len < BLOCK_BYTES { Layout::copies(3) } else { LAYOUT };
+            let len = site.extent_bytes.min(bytes.end - start);
+            let layout = if len < BLOCK_BYTES { Layout::copies(3) } else { site.layout };
             let step = 1 + number % 4 * 16;
             let nodes =
-                (0..layout.width() as u32).map(|at| NodeId((txn.node.0 + at * step) % NODES));
+                (0..layout.width() as u32).map(|at| NodeId((txn.node.0 + at * step) % site.nodes));
             incarnations.extend(nodes.clone().map(|node| (node, self.incarnation(node))));
             extents.push(Extent {
                 id: series.extent(number_in_it),
@@ -158,7 +180,7 @@ impl Bench {
                 generation: 0,
             });
             let source =
-                Source::Series { id: series, offset: u64::from(number_in_it) * EXTENT_BYTES };
+                Source::Series { id: series, offset: u64::from(number_in_it) * site.extent_bytes };
             pieces.push(Piece { bytes: start..start + len, source });
         }
         let series =
@@ -177,9 +199,11 @@ impl Bench {
 
     /// Every rank overwrites its slab. The time is that of decoding and applying their records.
     fn sweep(&mut self) {
+        let site = self.site;
         let (mut barrier, mut log_bytes) = (Duration::ZERO, 0);
-        for rank in 0..RANKS {
-            let entry = schema::encode(&self.record(rank * SLAB_BYTES..(rank + 1) * SLAB_BYTES));
+        for rank in 0..site.ranks {
+            let entry =
+                schema::encode(&self.record(rank * site.slab_bytes..(rank + 1) * site.slab_bytes));
             let start = Instant::now();
             let applied = self.apply(schema::decode(&entry).expect("it decodes"));
             assert!(matches!(applied, Applied::Committed(_)));
@@ -263,11 +287,24 @@ impl Bench {
     }
 }
 
+fn barriers() {
+    for (nodes, ranks, extents, extent_mib) in [(512, 65_536, 110, 8), (2500, 33_600, 946, 60)] {
+        println!("{ranks} ranks on {nodes} nodes, each with {extents} extents of {extent_mib} MiB");
+        let (extent_bytes, layout) = (extent_mib << 20, Layout::WIDE);
+        let site = Site { nodes, ranks, slab_bytes: extents * extent_bytes, extent_bytes, layout };
+        let mut bench = Bench::new(site, false);
+        (0..2).for_each(|_| bench.sweep());
+    }
+}
+
 fn main() {
+    if std::env::args().any(|arg| arg == "--barriers") {
+        return barriers();
+    }
     if std::env::args().any(|arg| arg == "--ranks") {
         return ranks::run();
     }
-    let mut bench = Bench::new(std::env::args().any(|arg| arg == "--ordered-ids"));
+    let mut bench = Bench::new(Site::default(), std::env::args().any(|arg| arg == "--ordered-ids"));
     let empty_bytes = resident_bytes();
     bench.sweep();
     println!("memory: {} MiB", (resident_bytes() - empty_bytes) >> 20);

@@ -182,7 +182,7 @@ pub fn run() {
     let mut args = std::env::args().skip_while(|arg| arg != "--ranks").skip(1);
     let steps = args.next().unwrap_or("ttsstTST".into());
     let ranks_per_entry = args.next().map_or(RANKS_PER_NODE, |it| it.parse().expect("a number"));
-    let mut bench = Bench::new(false);
+    let mut bench = Bench::new(Default::default(), false);
     variables().for_each(|array| bench.create(array, spec_of(array)));
     steps.chars().for_each(|letter| bench.step(letter, ranks_per_entry));
 }

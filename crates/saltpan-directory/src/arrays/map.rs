@@ -72,6 +72,10 @@ impl VersionedMap {
         self.series_bytes += series_bytes;
     }
 
+    pub fn has_retired_any(&self) -> bool {
+        self.last_death > Version(0)
+    }
+
     /// The memory of the record of where holes were written.
     pub fn holes_memory_bytes(&self) -> u64 {
         self.zeroed.len() as u64 * HOLE_BYTES

@@ -42,7 +42,7 @@ pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
 pub(crate) use self::map::{PAGE_PIECES, VersionedMap};
 pub(crate) use self::map_at::MapAt;
 pub(crate) use self::metadata::Metadata;
-pub(crate) use self::mosaic::{Adjoining, MAX_MEMBERS, Member, Mosaic, Mosaics, adjoining};
+pub(crate) use self::mosaic::{Adjoining, MAX_MEMBERS, Mosaic, Mosaics, adjoining};
 pub(crate) use self::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES};
 pub(crate) use self::tiles::TileSegment;
 pub(crate) use self::write_history::WriteHistory;

@@ -45,27 +45,29 @@ pub(crate) struct Mosaic {
 
 impl Mosaic {
     pub fn new(grid: &Grid, members: &[Member]) -> Self {
-        let (table, all) =
-            (Self::table_of(members), members.iter().map(|it| Reference::tile(grid, &it.tile)));
-        let mut all = all.map(|it| Some(it.offsets).filter(|offsets| length(offsets) == it.len));
-        let first = all.next().flatten().filter(|_| table.series.len() == 1);
+        let all = members.iter().map(|it| Reference::tile(grid, &it.tile));
+        let offsets = all.map(|it| Some(it.offsets).filter(|offsets| length(offsets) == it.len));
+        Self::with_offsets(members.iter().map(|it| (&it.tile, it.written)), offsets)
+    }
+
+    /// For a caller who knows each member's `offsets` in its series, if its bytes follow each other there.
+    pub fn with_offsets<'a>(
+        members: impl Iterator<Item = (&'a Tile, Option<Version>)> + Clone,
+        mut offsets: impl Iterator<Item = Option<Range<u64>>>,
+    ) -> Self {
+        let last_start = members.clone().map(|(tile, _)| tile.span.start).max().unwrap_or(0);
+        let rows = members.map(|(tile, written)| (tile, written.map_or(0, |it| it.0)));
+        let TileTable { count, series, columns } = TileTable::new(rows);
+        let first = offsets.next().flatten().filter(|_| series.len() == 1);
         let extend = |last: Range<u64>, next: Option<Range<u64>>| {
             next.filter(|next| next.start == last.end).map(|next| last.start..next.end)
         };
-        Self { stretch: first.and_then(|first| all.try_fold(first, extend)), ..table }
+        let stretch = first.and_then(|first| offsets.try_fold(first, extend));
+        Self { count, last_start, series: series.into(), columns: columns[..].into(), stretch }
     }
 
     fn table_of(members: &[Member]) -> Self {
-        let rows = members.iter().map(|it| (&it.tile, it.written.map_or(0, |it| it.0)));
-        let TileTable { count, series, columns } = TileTable::new(rows);
-        let last_start = members.iter().map(|it| it.tile.span.start).max().unwrap_or(0);
-        Self {
-            count,
-            last_start,
-            series: series.into(),
-            columns: columns[..].into(),
-            stretch: None,
-        }
+        Self::with_offsets(members.iter().map(|it| (&it.tile, it.written)), std::iter::empty())
     }
 
     pub fn members(&self) -> impl Iterator<Item = Member> + use<> {

@@ -6,6 +6,7 @@
 use saltpan_proto::{ArrayId, Version};
 
 use crate::Directory;
+use crate::budget::StepBudget;
 use crate::tree::STAGING;
 
 /// An import of many files can be resumed, so its arrays are kept for a day after its last write.
@@ -64,7 +65,8 @@ impl Directory {
         if let Some((_, subject)) = user_and_subject_of_keys(&name) {
             return self.arrays.existing(subject).is_err();
         }
-        !self.arrays.get(stage).is_some_and(|record| self.is_locked_from(record, 0))
+        let search = StepBudget::of_steps(4096);
+        !self.arrays.get(stage).is_some_and(|record| self.is_locked_from(record, 0, &search))
             && (!name.starts_with(RESUMABLE_PREFIX)
                 || condition_in(&name).is_some_and(|(id, since)| self.is_overwritten(id, since))
                 || contents.all(|visit| is_old(visit.id)))

@@ -127,6 +127,7 @@ impl Directory {
         let answer = match self.outcomes.state(txn) {
             _ if self.batches.is_publishing(txn) => return Ok(Applied::Busy),
             TxnState::Undecided => {
+                self.locks.split(txn);
                 let answer = match attempt(self) {
                     Ok(Attempt::Stale(nodes)) => return Ok(Applied::StaleHolders(nodes)),
                     Ok(Attempt::Missing(shards)) => return Ok(Applied::MissingShards(shards)),

@@ -143,7 +143,7 @@ impl Directory {
     }
 
     pub(super) fn add_request(&mut self, request: Request, blocker: Option<Ticket>) {
-        self.last_ticket = request.ticket;
+        self.last_ticket = Version(request.ticket.0 + request.holdings().len() as u64 - 1);
         self.place(request, blocker);
     }
 
@@ -177,13 +177,14 @@ impl Directory {
         request: &Request,
         budget: &StepBudget,
     ) -> Result<Option<Ticket>> {
-        self.check_room_for(request)?;
+        self.check_room_for(request, 1)?;
         let blocker = self.locks.find_blocker(request, budget)?;
         blocker.map_or(Ok(()), |_| self.check_deadlock(request, budget)).map(|()| blocker)
     }
 
-    fn check_room_for(&self, request: &Request) -> Result<()> {
-        let (uid, bytes) = (request.asked.user.uid, request.weight_bytes());
+    /// For so many requests like this one.
+    pub(super) fn check_room_for(&self, request: &Request, count: usize) -> Result<()> {
+        let (uid, bytes) = (request.asked.user.uid, request.weight_bytes() * count as u64);
         let (own, all) = self.locks.weight_bytes(uid);
         let for_nodes = LOCK_BYTES_PER_NODE * self.membership().members.len() as u64;
         let most = (self.nodes.room_bytes / 3)
@@ -242,11 +243,11 @@ impl Directory {
         budget.check().map(|()| claims)
     }
 
-    /// Whether anyone holds a lock on part of an array, from this row on.
-    pub(crate) fn is_locked_from(&self, array: &Array, row: u64) -> bool {
+    /// Whether anyone holds a lock on part of an array, from this row on. Says yes if the budget runs out.
+    pub(crate) fn is_locked_from(&self, array: &Array, row: u64, budget: &StepBudget) -> bool {
         let rows = Axis::Slice { start: row.try_into().ok(), stop: None, step: 1 };
         let claim = Claim::resolve(array.id, &array.spec, &Index(vec![rows])).ok().flatten();
-        claim.is_some_and(|claim| self.locks.is_held(&claim, &StepBudget::of_steps(4096)))
+        claim.is_some_and(|claim| self.locks.is_held(&claim, budget))
     }
 
     /// The users who have waiters that only [`Maintenance::ReviewWaiters`] will look at.

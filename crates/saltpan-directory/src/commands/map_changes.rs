@@ -37,7 +37,7 @@ impl Directory {
             } else if !seen.insert(array.id) {
                 return Err(Error::bad_value(format!("array {name:?} is named twice")));
             } else if rows < array.spec.rows() {
-                self.check_unlocked(array, rows)?;
+                self.check_unlocked(array, rows, budget)?;
                 let bytes = rows * array.spec.row_bytes()..array.spec.bytes();
                 let tail =
                     Some(Piece { bytes, source: Source::Hole }).filter(|it| !it.bytes.is_empty());
@@ -93,7 +93,7 @@ impl Directory {
                 format!("array {name:?} is not laid out like {:?}", self.arrays.name(source.id));
             return Err(Error::bad_value(problem));
         }
-        self.check_unlocked(target, 0)?;
+        self.check_unlocked(target, 0, budget)?;
 
         let grid = source.map.live.grid();
         let [write, on_top] = source.layers().map(|map| {
@@ -153,8 +153,9 @@ impl Directory {
         Ok(())
     }
 
-    fn check_unlocked(&self, array: &Array, from_row: u64) -> Result<()> {
-        if self.is_locked_from(array, from_row) {
+    fn check_unlocked(&self, array: &Array, from_row: u64, budget: &StepBudget) -> Result<()> {
+        if self.is_locked_from(array, from_row, budget) {
+            budget.check()?;
             return Err(Error::unavailable(format!(
                 "array {:?} is being written there; see `saltpan locks`, and try again",
                 self.arrays.name(array.id)

@@ -129,7 +129,11 @@ impl Directory {
         }
         let writes = changes(&commit).map(|write| self.redirect(id, write, budget));
         let writes = writes.collect::<Result<Vec<_>>>()?;
-        let parts = txns.iter().filter(|&&txn| txn != id);
+        // The first member of a lattice stands for all.
+        let requests = txns.iter().zip(self.locks.get_all(txns));
+        let parts =
+            requests.filter(|&(&txn, it)| txn != id && it.is_none_or(|it| it.asked.txn == txn));
+        let parts = parts.map(|(txn, _)| txn);
         let parts = parts.map(|&txn| Ok((txn, self.locks.claims_to_stage(txn, id, budget)?)));
         let parts = parts.collect::<Result<Vec<_>>>()?;
         let memory_bytes = self.check_stagings(id, &commit, &writes)?;

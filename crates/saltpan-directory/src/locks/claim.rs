@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use saltpan_proto::{
-    ArrayId, ArraySpec, Axis, Error, Grid, Index, MAX_WRITE_RUNS, Result, Selection, Source,
+    ArrayId, ArraySpec, Axis, Bounds, Error, Grid, Index, MAX_WRITE_RUNS, Result, Selection, Source,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,11 @@ impl Claim {
     /// Extends it to a bundle that starts with its array.
     pub fn on(self, bundle: &Bundle) -> Self {
         Self { bundle: (bundle.len() > 1).then(|| bundle.clone()), ..self }
+    }
+
+    /// Its positions along each axis, if it has no steps.
+    pub(super) fn bounds(&self) -> Option<Bounds> {
+        self.axes.iter().map(|it| (it.step == 1).then(|| it.span())).collect()
     }
 
     pub fn arrays(&self) -> &[ArrayId] {

@@ -8,7 +8,7 @@ use saltpan_proto::{ArrayId, ArraySpec, Result, Selection, TxnId};
 
 use super::claim::keys_of_byte;
 use super::index::ClaimIndex;
-use super::{Claim, Locks, Owner, Request, Ticket, all_under};
+use super::{Claim, Holding, Locks, Owner, Request, Ticket, all_under};
 use crate::budget::{LOCKING, RANGE_STEPS, StepBudget};
 
 /// A thread that holds locks looks this hard for a right to pass the waiters ahead of it. If it
@@ -33,13 +33,39 @@ impl Locks {
         wanted: impl Fn(Ticket) -> bool + Copy + 'a,
         budget: &'a StepBudget,
     ) -> impl Iterator<Item = &'a Request> {
+        self.meetings(index, request, wanted, budget).map(|(other, ..)| other)
+    }
+
+    /// Likewise, each with the place of its claim, and the claim of `request` that this meets.
+    fn meetings<'a>(
+        &'a self,
+        index: &'a ClaimIndex,
+        request: &'a Request,
+        wanted: impl Fn(Ticket) -> bool + Copy + 'a,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = (&'a Request, usize, &'a Claim)> {
         let claims = request.claims.iter().take_while(|_| !budget.is_spent());
         claims.flat_map(move |claim| {
             let near = index.candidates(claim.arrays(), claim.keys(), budget);
             near.filter(move |&(ticket, _)| wanted(ticket)).filter_map(move |(ticket, place)| {
                 let other = self.requests.get(&ticket).filter(|it| !it.is_staged_for(request))?;
-                other.claims.get(place as usize)?.overlaps(claim, budget).then_some(&**other)
+                let meeting = (&**other, place as usize, claim);
+                other.claims.get(meeting.1)?.overlaps(claim, budget).then_some(meeting)
             })
+        })
+    }
+
+    /// The holders that block a request, each with the thread that has the bytes in question.
+    fn threads_blocking<'a>(
+        &'a self,
+        of: &'a Request,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = (&'a Request, Owner)> {
+        self.meetings(&self.held, of, |_| true, budget).flat_map(move |(holder, place, claim)| {
+            let has_it = move |it: &Holding| {
+                !holder.is_lattice() || it.claims[place].overlaps(claim, budget)
+            };
+            holder.holdings().filter(has_it).map(move |it| (holder, (it.txn.node, it.owner.thread)))
         })
     }
 
@@ -139,14 +165,12 @@ impl Locks {
         let (mut seen, mut stack) = (BTreeSet::from([waiter.ticket]), vec![waiter]);
         let (mut batches, mut owners) = (BTreeSet::new(), BTreeSet::new());
         while let Some(waiter) = stack.pop() {
-            for holder in self.holders_blocking(waiter, budget) {
+            for (holder, owner) in self.threads_blocking(waiter, budget) {
                 let batch = holder.asked.batch.filter(|_| match search {
                     Search::RightToPass => holder.is_staged,
                     Search::Deadlock => holder.holds_for_batch_against(waiter),
                 });
-                if holder.owner() == asker.owner()
-                    || (batch.is_some() && batch == asker.asked.batch)
-                {
+                if owner == asker.owner() || (batch.is_some() && batch == asker.asked.batch) {
                     return true;
                 }
                 // A batch is taken to wait for all its parts.
@@ -156,10 +180,8 @@ impl Locks {
                     let parts = self.of_batch(batch, false).take_while(|_| budget.try_spend(4));
                     stack.extend(parts.filter(|part| seen.insert(part.ticket)));
                 }
-                let awaited = owners
-                    .insert(holder.owner())
-                    .then(|| self.awaited_by(holder.owner(), budget))
-                    .flatten();
+                let awaited =
+                    owners.insert(owner).then(|| self.awaited_by(owner, budget)).flatten();
                 let unseen = awaited.filter(|&ticket| seen.insert(ticket));
                 stack.extend(unseen.and_then(|ticket| self.requests.get(&ticket)).map(|it| &**it));
                 budget.try_spend(4);
@@ -207,7 +229,8 @@ impl Locks {
     ) -> Option<&Selection> {
         let request = self.get(txn).filter(|request| request.granted.is_some())?;
         let has_it = |place: u32| {
-            let claim = request.claims.get(place as usize).filter(|claim| claim.is_on(array))?;
+            let claim =
+                request.claims_of(txn).get(place as usize).filter(|claim| claim.is_on(array))?;
             Some(&claim.selection).filter(|selection| selection.touches(offset..offset + 1))
         };
         // Most transactions have few ranges, however many others hold locks nearby.

@@ -7,6 +7,7 @@
 mod claim;
 mod conflicts;
 mod index;
+mod lattice;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -19,6 +20,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub(crate) use self::claim::{Bundle, Claim};
 use self::index::ClaimIndex;
 pub(crate) use self::index::first_overlap;
+pub(crate) use self::lattice::{Filling, Holding, Member, fillings};
 use crate::index::sets::set_member;
 
 /// A request's place in the queue. It is no less than the version that logged it.
@@ -40,6 +42,9 @@ pub(crate) struct Request {
     /// Its part has been staged. It now belongs to the batch, whose id and owner `asked` has, and is
     /// in the way of everyone but the batch's own parts.
     pub is_staged: bool,
+    /// If it is a [lattice], its transactions, ascending. `asked` names the first.
+    #[serde(default)]
+    pub members: Vec<Member>,
 }
 
 impl Request {
@@ -52,6 +57,7 @@ impl Request {
             blocker: None,
             is_stale: false,
             is_staged: false,
+            members: Vec::new(),
         }
     }
 
@@ -73,11 +79,12 @@ impl Request {
         self.granted.is_none() && (self.blocker.is_none() || self.is_stale)
     }
 
-    /// About its share of a voter's memory.
+    /// About its share of a voter's memory. A split does not change it.
     pub fn weight_bytes(&self) -> u64 {
         let ranges = self.asked.ranges.iter().map(|range| 96 + 48 * range.intent.axes() as u64);
         let claims = self.claims.iter().map(Claim::weight_bytes);
-        640 + 4 * self.asked.user.gids.len() as u64 + ranges.chain(claims).sum::<u64>()
+        let each = 640 + 4 * self.asked.user.gids.len() as u64 + ranges.chain(claims).sum::<u64>();
+        each * self.holdings().len() as u64
     }
 }
 
@@ -126,15 +133,20 @@ impl Lookup {
         let bytes = self.bytes_by_user.entry(uid).or_default();
         if add {
             *bytes += request.weight_bytes();
-            self.tickets.extend((!request.is_staged).then_some((asked.txn, ticket)));
         } else {
             *bytes -= request.weight_bytes();
-            self.tickets.remove(&asked.txn);
         }
         if *bytes == 0 {
             self.bytes_by_user.remove(&uid);
         }
-        set_member(&mut self.by_owner, ((request.owner(), !waits), ticket), add);
+        for Holding { txn, owner, .. } in request.holdings() {
+            if !add {
+                self.tickets.remove(&txn);
+            } else if !request.is_staged {
+                self.tickets.insert(txn, ticket);
+            }
+            set_member(&mut self.by_owner, (((txn.node, owner.thread), !waits), ticket), add);
+        }
         set_member(&mut self.waiting_by_user, (uid, ticket), add && waits);
         set_member(&mut self.due_by_user, (uid, ticket), add && request.is_due());
         if let Some(batch) = asked.batch {
@@ -198,8 +210,12 @@ impl Locks {
         self.requests.values().map(|request| &**request)
     }
 
-    pub fn all_from(&self, ticket: Ticket) -> impl Iterator<Item = &Request> {
-        self.requests.range(ticket..).map(|(_, request)| &**request)
+    /// Each transaction's locks, from this ticket on.
+    pub fn holdings_from(&self, ticket: Ticket) -> impl Iterator<Item = (&Request, Holding<'_>)> {
+        let first = self.requests.range(..=ticket).next_back().map_or(ticket, |(&first, _)| first);
+        let requests = self.requests.range(first..).map(|(_, request)| &**request);
+        let all = requests.flat_map(|request| request.holdings().map(move |it| (request, it)));
+        all.skip_while(move |(_, holding)| holding.ticket < ticket)
     }
 
     pub fn of_node(&self, node: NodeId) -> impl Iterator<Item = TxnId> {
@@ -271,6 +287,7 @@ impl Locks {
     /// Ends these requests, held or waiting.
     pub fn release(&mut self, txns: impl IntoIterator<Item = TxnId>) {
         for txn in txns {
+            self.split(txn);
             if let Some(&ticket) = self.lookup.tickets.get(&txn) {
                 self.release_ticket(ticket);
             }
@@ -284,7 +301,7 @@ impl Locks {
     }
 
     /// Passes these `claims` of a transaction to a batch and its owner, and frees the rest. They then
-    /// outlast the transaction and its node.
+    /// outlast the transaction and its node. A lattice passes whole.
     pub fn hand_to_batch(
         &mut self,
         txn: TxnId,
@@ -295,7 +312,7 @@ impl Locks {
             return;
         };
         let asked = LockRequest { txn: batch, owner, batch: Some(batch), ..request.asked.clone() };
-        let staged = Request { asked, claims, is_staged: true, ..*request };
+        let staged = Request { asked, claims, is_staged: true, members: Vec::new(), ..*request };
         self.release_ticket(staged.ticket);
         self.review_for_deadlock(self.waiters_that_may_deadlock(&staged));
         if !staged.claims.is_empty() {

@@ -11,6 +11,7 @@ use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, O
 use super::loss_report::{LossReport, MAX_LISTED};
 use crate::Directory;
 use crate::arrays::Epoch;
+use crate::locks::Holding;
 
 /// How many under-protected series are looked at for the names of their arrays.
 const MAX_SERIES_NAMED: usize = 32 << 10;
@@ -75,24 +76,27 @@ impl Directory {
     }
 
     pub(crate) fn lock_page(&self, (ticket, place): LockCursor) -> LockPage {
-        let mut claims = self.locks.all_from(ticket).flat_map(|request| {
-            let first = if request.ticket == ticket { place } else { 0 };
-            let claims = request.claims.iter();
-            let claims = claims.flat_map(|it| it.arrays().iter().map(move |&array| (array, it)));
-            let claims = claims.skip(first as usize);
-            (first..u32::MAX).zip(claims).map(move |(place, claim)| (request, place, claim))
+        let mut claims = self.locks.holdings_from(ticket).flat_map(|(request, holding)| {
+            let Holding { ticket: own, txn, owner, claims } = holding;
+            let first = if own == ticket { place } else { 0 };
+            let claims =
+                claims.iter().flat_map(|it| it.arrays().iter().map(move |&array| (array, it)));
+            let claims = (first..u32::MAX).zip(claims.skip(first as usize));
+            claims.map(move |(place, claim)| ((request, txn, owner), (own, place), claim))
         });
         let locks =
-            claims.by_ref().take(MAX_LISTED).map(|(request, _, (array, claim))| LockStatus {
-                txn: request.asked.txn,
-                uid: request.asked.user.uid,
-                pid: request.asked.owner.pid,
-                array: self.arrays.name(array),
-                bytes: claim.selection.span(),
-                held: request.granted.is_some(),
+            claims.by_ref().take(MAX_LISTED).map(|((request, txn, owner), _, (array, claim))| {
+                LockStatus {
+                    txn,
+                    uid: request.asked.user.uid,
+                    pid: owner.pid,
+                    array: self.arrays.name(array),
+                    bytes: claim.selection.span(),
+                    held: request.granted.is_some(),
+                }
             });
         let locks = locks.collect();
-        LockPage { locks, next: claims.next().map(|(request, place, _)| (request.ticket, place)) }
+        LockPage { locks, next: claims.next().map(|(_, cursor, _)| cursor) }
     }
 
     /// It starts from the arrays that have changed, since a snapshot may have millions that have not.

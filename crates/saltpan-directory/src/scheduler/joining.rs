@@ -14,6 +14,8 @@ const QUIET: Duration = Duration::from_secs(1);
 const MOST_WAIT: Duration = Duration::from_secs(30);
 /// Tiles that a kept version tells apart are tried again ever less often.
 const MOST_PAUSE: Duration = Duration::from_secs(300);
+/// In an array that is overwritten, entries of so many tiles on average wait for that longest pause.
+const MANY_MEMBERS: usize = 32;
 const LOOKED_AT_PER_POLL: usize = 256;
 const PROPOSED_PER_POLL: usize = 2;
 
@@ -39,11 +41,15 @@ impl Joining {
         let (mut arrays, mut due) = (directory.arrays.unjoined_from(self.next), Vec::new());
         for array in arrays.by_ref().take(LOOKED_AT_PER_POLL) {
             let last_write = array.last_write;
+            // They take little memory as they are, and the next step would cut them apart again.
+            let may_wait = array.map.has_retired_any()
+                && array.map.live.tile_count() >= MANY_MEMBERS * array.map.live.tiles().len();
+            let [quiet, most_wait] = if may_wait { [MOST_PAUSE; 2] } else { [QUIET, MOST_WAIT] };
             let fresh = Timer {
                 last_write,
                 pause: QUIET,
-                due: clock + QUIET,
-                due_if_busy: clock + MOST_WAIT,
+                due: clock + quiet,
+                due_if_busy: clock + most_wait,
             };
             let timer = self.arrays.entry(array.id).or_insert(Timer { ..fresh });
             if timer.last_write != last_write {

@@ -1,6 +1,7 @@
 //! Joint locks and commits, and the mosaics that they and joining leave in a map.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use itertools::iproduct;
 use proptest::prelude::*;
@@ -258,6 +259,89 @@ fn each_rank_of_a_joint_lock_holds_just_its_own_bytes_of_every_array() {
     pool.restore();
 }
 
+/// What can be seen of the locks: who holds which bytes, and for which process.
+fn listed_locks(pool: &Pool) -> Vec<(TxnId, String, Range<u64>, bool)> {
+    let (mut all, mut next) = (Vec::new(), Some(Default::default()));
+    while let Some(from) = next {
+        let Ok(Answer::Locks(page)) = pool.directory.query(&Query::Locks { from }) else {
+            panic!()
+        };
+        all.extend(page.locks.into_iter().map(|it| (it.txn, it.array, it.bytes, it.held)));
+        next = page.next;
+    }
+    all.sort_by_key(|it| (it.0, it.1.clone()));
+    all
+}
+
+/// Asks for a box on behalf of a thread of the ranks' node.
+fn ask_as(pool: &mut Pool, thread: u64, array: ArrayId, index: Index) -> Result<Applied> {
+    let (txn, owner) = (pool.txn(0), LockOwner { pid: 5, thread: 1 << 32 | thread });
+    let ranges = vec![Declared { array, intent: Intent::Write(index) }];
+    let (user, batch, may_wait, despite_drain) = (user(1), None, false, false);
+    let request = LockRequest { txn, user, owner, ranges, batch, may_wait, despite_drain };
+    let version = Version(pool.version().0 + 1);
+    pool.directory.apply(version, Command::Lock(request)).0
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(96))]
+
+    /// One pool grants the ranks together, and the other one by one.
+    #[test]
+    fn nothing_tells_a_lattice_from_the_locks_of_its_members(
+        cells in Just(Vec::from_iter(0..12)).prop_shuffle(),
+        count in 8..=12usize,
+        events in prop::collection::vec((0..4u8, 0..12usize, 0..4i64, 0..4i64, 1..4i64), 1..14),
+    ) {
+        let run = |ranks_per_entry: usize| {
+            let mut pool = Pool::new(3);
+            let arrays = [("a", 2), ("b", 2), ("c", 3)].map(|(name, levels)| pool.create(spec(name, &[levels, 8, 8])));
+            let all = Ranks::new(&mut pool, &arrays, None, cells[..count].iter().map(|it| cell(it / 4, it % 4, 2)));
+            let some = |ranks: &[_]| Ranks { arrays: arrays.into(), batch: None, ranks: ranks.into() };
+            for ranks in all.ranks.chunks(ranks_per_entry) {
+                assert!(!some(ranks).lock(&mut pool).contains(&false));
+            }
+            let mut seen = vec![];
+            for &(kind, rank, y, x, side) in &events {
+                let (txn, ranks) = (all.ranks[rank % count].0, &all.ranks[rank % count..]);
+                let said = match kind {
+                    0 => format!("{:?}", pool.must(Command::Refuse { txn })),
+                    1 => {
+                        let record = some(if side == 1 { &all.ranks } else { ranks }).record(&mut pool, 4);
+                        matches!(pool.must(Command::JointCommit(record)), Applied::Committed(_)).to_string()
+                    }
+                    _ => {
+                        let asked = ask_as(&mut pool, txn.sequence, arrays[rank % 3], cell(y, x, side));
+                        format!("{:?}", asked.map(|it| it == Applied::Queued).map_err(|it| it.kind))
+                    }
+                };
+                pool.restore();
+                seen.push((said, listed_locks(&pool)));
+            }
+            seen
+        };
+        prop_assert_eq!(run(12), run(1));
+    }
+}
+
+#[test]
+fn a_lattice_passes_to_its_batch_as_one_lock_on_just_its_bytes() {
+    let mut pool = Pool::new(3);
+    let (array, batch) = (pool.create(spec("a", &[2, 8, 8])), pool.txn(1));
+    pool.must(Command::OpenBatch {
+        txn: batch,
+        user: user(1),
+        owner: LockOwner { pid: 9, thread: 9 },
+    });
+    Ranks::new(&mut pool, &[array], Some(batch), (0..6).map(|at| cell(at / 3, at % 3, 2)))
+        .write(&mut pool, 6);
+    assert_eq!(listed_locks(&pool), [(batch, "a".into(), 0..94, true)]);
+    let write = |y, x| [Declared { array, intent: Intent::Write(cell(y, x, 2)) }];
+    let rivals = [(1, 2), (1, 3), (2, 0)].map(|(y, x)| pool.lock(2, &write(y, x)));
+    assert_eq!(rivals.map(|txn| pool.holds(txn)), [false, true, true]);
+    pool.restore();
+}
+
 #[test]
 fn bundles_that_share_an_array_exclude_each_other_however_many_they_are() {
     let mut pool = Pool::new(3);
@@ -504,4 +588,45 @@ fn only_the_lost_members_of_a_mosaic_are_loud() {
     let again = Ranks { ranks: vec![(txn, cell(0, 2, 2))], ..ranks }.record(&mut pool, 1);
     pool.must(Command::JointCommit(again));
     assert_eq!(is_readable(&pool), [true; 4]);
+}
+
+#[test]
+fn a_batch_that_lacks_the_memory_to_cut_strips_is_told_so_at_once() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[4, 240, 240]));
+    for x in (0..240).step_by(2) {
+        let strip = Index(vec![Axis::ALL, Axis::ALL, Axis::range(x, x + 2)]);
+        Ranks::new(&mut pool, &[array], None, [strip]).write(&mut pool, 1);
+    }
+    let batch = pool.open_batch(1);
+    for y in 0..40 {
+        let cells = (y % 2..40).step_by(2).map(|x| cell(y, x, 6));
+        Ranks::new(&mut pool, &[array], Some(batch), cells).write(&mut pool, 20);
+    }
+    let mut join = pool.join_command(3);
+    let Command::Join { directory_bytes, .. } = &mut join else { unreachable!() };
+    *directory_bytes = 2 * pool.directory.footprint_bytes();
+    pool.must(join);
+    pool.must(Command::Ready { node: NodeId(3), incarnation: pool.incarnation(3) });
+    assert_eq!(pool.must(Command::Publish { txn: batch }), Applied::Crowded);
+    // A node pauses for up to 50 ms after each `Busy`, and has 10 s.
+    assert!(pool.allowances.len() < 12, "{} entries", pool.allowances.len());
+}
+
+#[test]
+fn rows_can_be_cut_off_beside_thousands_of_locks_on_others() {
+    let mut pool = Pool::new(3);
+    let array = pool.create(spec("a", &[100, 128, 128]));
+    for y in 0..64 {
+        let column = |x: i64| Index(vec![Axis::range(0, 70), Axis::At(2 * y), Axis::At(2 * x)]);
+        assert!(
+            !Ranks::new(&mut pool, &[array], None, (0..64).map(column))
+                .lock(&mut pool)
+                .contains(&false)
+        );
+    }
+    let mut cut =
+        |rows| pool.catalog(1, CatalogChange::Truncate { lengths: vec![("a".into(), rows)] });
+    assert!(cut(70).is_ok());
+    assert_eq!(cut(69).unwrap_err().kind, ErrorKind::Unavailable);
 }

@@ -3,19 +3,21 @@
 //! A *cohort* is those of a user's transactions on this node that declare the same arrays in the same
 //! way, in one batch or in none. While it has many, one joint command of each kind is under way for it,
 //! and those that come meanwhile make the next. A commit also waits a moment for the other ranks,
-//! since tiles that come together are cheaper for the directory.
+//! since tiles that come together are cheaper for the directory. So does the first lock of a step, if the
+//! step before had many ranks.
 //!
 //! A transaction that a joint command has not served sends its own. That is safe even if the joint one
 //! lands later, or has landed unheard, since the directory grants and decides each transaction once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use futures::future::join_all;
 use saltpan_consensus::on_behalf_of;
 use saltpan_proto::directory::{
     Applied, Begun, Command, Commit, JointCommit, JointLock, JointWrite, LockOwner, MAX_JOINT_TXNS,
-    Requester,
+    MAX_REQUESTER_AXES, Requester,
 };
 use saltpan_proto::{
     ArrayId, Committed, Declared, Grid, Intent, Opened, Result, Tile, TxnId, User,
@@ -27,13 +29,13 @@ use tokio::time::sleep;
 use super::begin_query::with_intents;
 use super::begin_queue::Grant;
 use super::linger::{LOOK_SOON, Linger};
-use crate::node::{Node, UNTIL_STOPPED};
+use crate::node::{CohortKey, Node, UNTIL_STOPPED};
 
 /// A transaction with more ranges is no rank's part of a step.
 const MAX_RANGES: usize = 64;
 /// The most runs and tiles in a joint commit. If none lie side by side, it takes about 30 ms to apply.
 const MAX_JOINT_ENTRIES: usize = 2048;
-/// Commits linger only in a cohort of this many times the least size.
+/// Locks and commits linger only in a cohort of this many times the least size.
 const MORE_PEERS_TO_LINGER: usize = 4;
 
 struct Cohort {
@@ -45,6 +47,10 @@ struct Cohort {
     size: Arc<()>,
     /// Likewise each that has its locks, and has yet to make its record.
     open: Arc<()>,
+    /// How many transactions it is expected to have, and under what key the node remembers that.
+    usual_size: (AtomicUsize, CohortKey),
+    /// Its last joint lock could take no more, so the step is still beginning.
+    was_lock_full: AtomicBool,
     locks: Gathering<(), Requester, Result<JointGrant>>,
     commits: Gathering<(), Record, Committed>,
 }
@@ -82,19 +88,29 @@ impl Peer {
             });
             (*array, place as u8)
         }));
-        let kinds = intents.iter().map(|it| [it.reads(), it.writes()]).collect();
-        let key = (user.uid, user.gids.clone(), batch, ranges.clone(), kinds);
-        let cohort = node.cohorts.get_or_insert(key, || Cohort {
+        if intents.iter().map(Intent::axes).sum::<usize>() > MAX_REQUESTER_AXES {
+            return None;
+        }
+        let kinds = || intents.iter().map(|it| [it.reads(), it.writes()]).collect();
+        let key = |batch| (user.uid, user.gids.clone(), batch, ranges.clone(), kinds());
+        let usual_size = |key| (node.cohort_sizes.get(&key).into(), key);
+        let cohort = node.cohorts.get_or_insert(key(batch), || Cohort {
             node: node.clone(),
             user: user.clone(),
             batch,
-            ranges,
+            ranges: ranges.clone(),
             size: Arc::default(),
             open: Arc::default(),
+            usual_size: usual_size(key(None)),
+            was_lock_full: false.into(),
             locks: Gathering::default(),
             commits: Gathering::default(),
         });
-        Some(Self { _counted: cohort.size.clone(), cohort, intents, open: None })
+        let counted = cohort.size.clone();
+        if cohort.size() > cohort.least_to_linger().max(cohort.usual_size.0.load(Relaxed)) {
+            cohort.expect(cohort.size());
+        }
+        Some(Self { _counted: counted, cohort, intents, open: None })
     }
 
     /// It has its locks.
@@ -112,7 +128,7 @@ impl Peer {
         txn: TxnId,
         owner: LockOwner,
     ) -> Result<Option<(Grant, Option<Begun>)>> {
-        if !self.is_among_many() {
+        if !self.is_among_many() && !self.cohort.expects_more() {
             return Ok(None);
         }
         let (cohort, (responder, grant)) = (&self.cohort, oneshot::channel());
@@ -148,8 +164,33 @@ impl Peer {
 }
 
 impl Cohort {
+    fn size(&self) -> usize {
+        Arc::strong_count(&self.size) - 1
+    }
+
+    fn least_to_linger(&self) -> usize {
+        MORE_PEERS_TO_LINGER * self.node.config.least_packed_ranges
+    }
+
+    fn expect(&self, size: usize) {
+        self.usual_size.0.store(size, Relaxed);
+        self.node.cohort_sizes.set(&self.usual_size.1, size);
+    }
+
+    /// Whether a step of many ranks is beginning, and some have yet to come.
+    fn expects_more(&self) -> bool {
+        self.usual_size.0.load(Relaxed) > self.size().max(self.least_to_linger())
+            && (Arc::strong_count(&self.open) == 1 || self.was_lock_full.load(Relaxed))
+    }
+
     async fn send_locks(self: Arc<Self>) {
-        while let Some(group) = self.locks.next_group((), MAX_JOINT_TXNS, |_| 1) {
+        loop {
+            // A wait in vain is not repeated: threads that take turns would each have one.
+            if !linger(|| self.locks.len(()), || self.expects_more()).await {
+                self.expect(self.size());
+            }
+            let Some(group) = self.locks.next_group((), MAX_JOINT_TXNS, |_| 1) else { return };
+            self.was_lock_full.store(group.len() == MAX_JOINT_TXNS, Relaxed);
             let (requesters, responders): (_, Vec<_>) = group.into_iter().unzip();
             let (user, batch, ranges) = (self.user.clone(), self.batch, self.ranges.clone());
             let joint = JointLock { user, batch, ranges, requesters };
@@ -176,7 +217,9 @@ impl Cohort {
     async fn send_commits(self: Arc<Self>) {
         let weigh = |(it, _): &Record| weight_of(it).max(MAX_JOINT_ENTRIES / MAX_JOINT_TXNS);
         loop {
-            self.linger().await;
+            let has_open =
+                || self.size() >= self.least_to_linger() && Arc::strong_count(&self.open) > 1;
+            linger(|| self.commits.len(()), has_open).await;
             let Some(group) = self.commits.next_group((), MAX_JOINT_ENTRIES, weigh) else { return };
             let (records, mut responders): (_, Vec<_>) = group.into_iter().unzip();
             let command = Command::JointCommit(self.join_records(records));
@@ -189,24 +232,6 @@ impl Cohort {
                 self.node.count("commits_joint", responders.len() as u64);
                 responders.into_iter().for_each(|it| drop(it.send(committed.clone())));
             }
-        }
-    }
-
-    /// Waits while the other ranks of a large cohort keep coming.
-    async fn linger(&self) {
-        let least = MORE_PEERS_TO_LINGER * self.node.config.least_packed_ranges;
-        let (mut linger, mut last) = (Linger::start(), 0);
-        while let arrived @ 1..MAX_JOINT_TXNS = self.commits.len(())
-            && Arc::strong_count(&self.size) > least
-            && Arc::strong_count(&self.open) > 1
-        {
-            if std::mem::replace(&mut last, arrived) < arrived {
-                linger.note_arrival();
-            }
-            if linger.is_over(arrived) {
-                return;
-            }
-            sleep(LOOK_SOON).await;
         }
     }
 
@@ -242,6 +267,23 @@ impl Cohort {
             lengths,
         }
     }
+}
+
+/// Waits while other ranks are expected, and keep coming. False if it gives them up.
+async fn linger(count: impl Fn() -> usize, expects_more: impl Fn() -> bool) -> bool {
+    let (mut linger, mut last) = (Linger::start(), 0);
+    while let arrived @ 1..MAX_JOINT_TXNS = count()
+        && expects_more()
+    {
+        if std::mem::replace(&mut last, arrived) < arrived {
+            linger.note_arrival();
+        }
+        if linger.is_over(arrived) {
+            return false;
+        }
+        sleep(LOOK_SOON).await;
+    }
+    true
 }
 
 /// About what a record takes to log and apply, in runs and tiles.

@@ -102,6 +102,29 @@ fn a_node_asks_once_for_its_ranks_updates_and_halos_and_each_keeps_its_version()
 }
 
 #[test]
+fn a_step_after_the_first_takes_one_joint_lock_and_a_lone_writer_waits_only_once() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, 8, |it| it).await;
+        let array = create(&nodes[0], false).await;
+        take_step(&nodes, array, 0).await;
+        let (node, update) = (&nodes[0], (array, Intent::Update as fn(_) -> _));
+        let late = async |rank| {
+            sleep(Duration::from_millis(rank as u64 / 4)).await;
+            begin(node, update, (0, rank), 0).await
+        };
+        let txns = try_join_all((0..RANKS).map(late)).await.unwrap();
+        assert!(txns.iter().all(|txn| txn.version() == txns[0].version()));
+        join_all(txns.iter().map(Transaction::abort)).await;
+        drop(txns);
+        let before = total(&nodes, "locks_joint");
+        for rank in 0..3 {
+            begin(node, update, (0, rank), 0).await.unwrap().abort().await;
+        }
+        assert_eq!(total(&nodes, "locks_joint"), before + 1);
+    });
+}
+
+#[test]
 fn a_loss_fails_only_the_ranks_that_read_it() {
     World::run(0, async |world| {
         let (_pool, nodes) = Pool::found(world, 8, |it| it).await;

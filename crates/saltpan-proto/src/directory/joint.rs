@@ -11,6 +11,8 @@ use crate::{ArrayId, Incarnation, Intent, NodeId, Series, Tile, TileTable, TxnId
 
 /// The most transactions in a joint command.
 pub const MAX_JOINT_TXNS: usize = 128;
+/// The most axes in all the intents of one [`Requester`].
+pub const MAX_REQUESTER_AXES: usize = 256;
 
 /// The lock requests of transactions that declare the same arrays in the same way, each for bytes of
 /// its own. None appends, or locks an array twice.
@@ -23,6 +25,7 @@ pub struct JointLock {
     /// Each range's array, and the place of its intent among a requester's.
     pub ranges: Vec<(ArrayId, u8)>,
     /// In the order in which they came.
+    #[serde(with = "super::requesters")]
     pub requesters: Vec<Requester>,
 }
 

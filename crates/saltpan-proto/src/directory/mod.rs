@@ -9,6 +9,7 @@ mod joint;
 mod membership;
 mod numbering;
 mod query;
+mod requesters;
 mod rings;
 mod slowness;
 
@@ -20,7 +21,9 @@ pub use heartbeat::{
     Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, ProgramNeeds, REBOOT_GRACE,
     RESTART_GRACE, Rewrite, SLOW_FLASH_LATENCY, Task, heartbeat_interval, least_heartbeat_interval,
 };
-pub use joint::{JointCommit, JointLock, JointWrite, MAX_JOINT_TXNS, Requester};
+pub use joint::{
+    JointCommit, JointLock, JointWrite, MAX_JOINT_TXNS, MAX_REQUESTER_AXES, Requester,
+};
 pub use membership::{DrainMode, Member, Membership, NodeState};
 pub use numbering::Numbering;
 pub use query::{
