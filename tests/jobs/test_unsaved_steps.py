@@ -9,6 +9,7 @@ import pytest
 
 import saltpan
 from jobs.launching import failure, launched, python, report, restartable
+from jobs.test_rolling_restart import NODES, restart_in_turn
 from standins import wait_until
 
 MIXING = [sys.executable, Path(__file__).with_name("mixing.py")]
@@ -276,3 +277,27 @@ def test_restarts_after_every_save_change_no_answer_and_no_file(stand_ins, pool,
         job.finish()
     assert pool.open("a")[:].tolist() == [21, 21]
     assert {(tmp_path / f"{rank}.txt").read_text() for rank in range(2)} == {"0123456"}
+
+
+def test_a_node_that_stops_cleanly_has_the_job_save_first(start_pool, tmp_path):
+    code = """
+        a = pool.create("a", team.size, "i8")
+        for step in team.steps(10**9, save_every="1h"):
+            with step.transaction(a.read(), a.write(np.s_[team.rank : team.rank + 1])) as (x, y):
+                assert (x == step.number).all()
+                y[:] = x[team.rank - 1] + 1
+            if (team.rank, step.number) == (0, 1):
+                print("runs", flush=True)
+            if Path(sys.argv[1]).exists():
+                step.finish()
+            time.sleep(0.02)
+    """
+    stand_ins = start_pool(NODES)
+    with restartable(stand_ins, 6, [*python(code), tmp_path / "end"], "--name", "rolled") as job:
+        job.hear()
+        slow = restart_in_turn(stand_ins)
+        (tmp_path / "end").touch()
+        job.finish()
+    told = report(stand_ins, "rolled")
+    assert told["restarts"] <= 2 * slow, told["latest_restarts"]
+    assert stand_ins.connect().open("a")[:].tolist() == [told["steps"]] * 6

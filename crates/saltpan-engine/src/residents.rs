@@ -81,6 +81,10 @@ impl Residents {
         self.bytes.get()
     }
 
+    pub fn limit_bytes(&self) -> u64 {
+        self.state.lock().limit_bytes
+    }
+
     pub fn set_limit(&self, bytes: u64) {
         self.state.lock().limit_bytes = bytes;
         if self.bytes.get() > bytes {

@@ -295,7 +295,11 @@ impl<T> Cache<T> {
 
     /// Evicts the block at this address, if it is dead and not held.
     pub fn evict_dead_at(&mut self, address: &BlockAddress) -> Option<T> {
-        let id = *self.by_address.get(address)?;
+        self.evict_if_dead(*self.by_address.get(address)?)
+    }
+
+    /// Evicts this block, if it is still there, dead and not held.
+    pub fn evict_if_dead(&mut self, id: EntryId) -> Option<T> {
         self.entries.get(&id).filter(|entry| entry.holders == 0 && entry.queue == Queue::Dead)?;
         Some(self.evict(EvictionCost::Dead, id))
     }

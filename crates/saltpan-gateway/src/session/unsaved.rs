@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use saltpan_engine::MemoryWrite;
-use saltpan_memory::{Direction, Key, Owner, Priority};
+use saltpan_memory::{Direction, Key, Owner, Position, Priority};
 use saltpan_runtime::copy_past_cache;
 
 use super::state::Session;
@@ -14,7 +14,7 @@ use crate::block_cache::{BlockCache, NewBlock, PinnedBlock};
 use crate::shared_memory::Shape;
 
 /// It stays pinned until later steps have overwritten it, or it has gone to flash to make room.
-struct OnlyCopy(PinnedBlock, Arc<BlockCache>);
+struct OnlyCopy(PinnedBlock, Position, Arc<BlockCache>);
 
 impl AsRef<[u8]> for OnlyCopy {
     fn as_ref(&self) -> &[u8] {
@@ -24,7 +24,7 @@ impl AsRef<[u8]> for OnlyCopy {
 
 impl Drop for OnlyCopy {
     fn drop(&mut self) {
-        self.1.policy(|cache, _| cache.mark_dead(self.0.id));
+        self.2.leave_spare(self.0.id, self.1);
     }
 }
 
@@ -41,7 +41,7 @@ pub(super) async fn copy_to_cache(
     if packed != open.grid.packed(block) || Shape::for_len(len) != Shape::Whole {
         return None;
     }
-    let (write, plan) = txn.engine.reserve_memory(range, std::slice::from_ref(&packed))?;
+    let (write, plan) = txn.engine.reserve_block(range, packed)?;
     let key = Key {
         owner: Owner::User(session.user.uid),
         content: plan.key(),
@@ -61,5 +61,5 @@ pub(super) async fn copy_to_cache(
     let mut filling = pinned.claim_fill().await?;
     copy_past_cache(filling.slot().bytes_mut(in_slot), bytes);
     filling.finish();
-    Some((write, Bytes::from_owner(OnlyCopy(pinned, blocks.clone()))))
+    Some((write, Bytes::from_owner(OnlyCopy(pinned, open.position(block), blocks.clone()))))
 }

@@ -35,23 +35,23 @@ impl MemoryWrite {
 }
 
 impl Transaction {
-    /// Asks to keep some runs in memory, which only an unsaved part may, while there is room. The plan
-    /// is what the first of them will have, so a cache can name it before the write.
-    pub fn reserve_memory(&self, range: usize, runs: &[Range<u64>]) -> Option<(MemoryWrite, Plan)> {
-        let first = runs.first().filter(|_| self.role == Role::Unsaved)?.clone();
-        let opened =
-            &runs.iter().map(|run| self.writable(range, run).ok()).collect::<Option<Vec<_>>>()?[0]
-                .opened;
-        let charge = self.node.residents.admit(runs.iter().map(|run| run.end - run.start).sum())?;
-        let write = MemoryWrite {
-            range,
-            runs: runs.to_vec(),
-            extent: OpenExtent::unsettled(&self.outgoing),
-            charge,
-        };
-        let mut plan = Plan::new(opened.clone(), first.clone());
-        plan.push_written(first, write.written().next()?.1);
+    /// Asks to keep a block in memory, which only an unsaved part may, while there is room. The plan is
+    /// what the block will have, so a cache can name it before the write.
+    pub fn reserve_block(&self, range: usize, packed: Range<u64>) -> Option<(MemoryWrite, Plan)> {
+        self.turn.lock().as_ref().filter(|turn| turn.offer_block(packed.end - packed.start))?;
+        let write = self.reserve_memory(range, vec![packed.clone()])?;
+        let mut plan = Plan::new(self.ranges[range].opened.clone(), packed.clone());
+        plan.push_written(packed, write.written().next()?.1);
         Some((write, plan))
+    }
+
+    fn reserve_memory(&self, range: usize, runs: Vec<Range<u64>>) -> Option<MemoryWrite> {
+        if self.role != Role::Unsaved || runs.iter().any(|run| self.writable(range, run).is_err()) {
+            return None;
+        }
+        let len = runs.iter().map(|run| run.end - run.start).sum();
+        let charge = self.node.residents.admit(len).filter(|_| len > 0)?;
+        Some(MemoryWrite { range, runs, extent: OpenExtent::unsettled(&self.outgoing), charge })
     }
 
     /// Likewise for runs that the engine will copy. A whole block belongs in the cache, or else on flash.
@@ -64,7 +64,7 @@ impl Transaction {
             return None;
         }
         let runs = Vec::from_iter(runs.iter().map(|&(at, bytes)| at..at + bytes.len() as u64));
-        self.reserve_memory(range, &runs).map(|(write, _)| write)
+        self.reserve_memory(range, runs)
     }
 
     /// Writes those runs. Their `bytes` lie end to end, and are kept as they are, with no copy.

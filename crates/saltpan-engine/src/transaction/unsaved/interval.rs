@@ -46,6 +46,8 @@ pub(super) struct State {
     pub is_sealed: bool,
     /// Why the layers may not be all that the batch has, so that it must not be saved.
     pub failure: Option<Error>,
+    /// What the last step has written here in whole blocks, and what this one has.
+    pub block_bytes: [u64; 2],
     /// No layer that this node has heard of has a greater order.
     pub clock: u64,
     /// The layers of earlier steps, which are the same on every node.

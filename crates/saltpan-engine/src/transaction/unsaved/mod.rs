@@ -105,6 +105,7 @@ impl UnsavedSteps {
                 own.remove(&info.id).unwrap_or_else(|| Known { info: info.into(), own: None });
             state.past.push(layer, |_| true);
         }
+        state.block_bytes = [state.block_bytes[1], 0];
         (state.step, state.is_sealed, state.is_saving) = (state.step + 1, false, saves);
         Ok(())
     }

@@ -437,6 +437,14 @@ fn keep(txn: &Transaction, turn: &Turn, is_staged: bool) -> Result<()> {
 }
 
 impl Turn {
+    /// Counts a block of the step. False if the last step's blocks were far more than memory holds: that
+    /// memory then spares more flash as a cache, which keeps only one version, and keeps it compressed.
+    pub fn offer_block(&self, bytes: u64) -> bool {
+        let [last_bytes, own_bytes] = &mut self.interval.state.lock().block_bytes;
+        *own_bytes += bytes;
+        *last_bytes <= self.interval.peers.node.residents.limit_bytes()
+    }
+
     /// Ready once its locks are free.
     pub fn abort(mut self) -> impl Future<Output = ()> + use<> {
         let released = self.locks.take().map(|part| commit::abort_now(&part));
