@@ -51,6 +51,7 @@ nav:
       - Tutorial: docs/tutorial.md
       - Python guide: docs/guide.md
       - docs/many-files.md
+      - docs/archives.md
       - docs/export.md
       - docs/mount.md
       - docs/mpi.md

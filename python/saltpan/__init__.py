@@ -28,6 +28,7 @@ from saltpan.errors import (
     PermissionDenied,
     RangeLost,
     Refused,
+    SourceChanged,
     TeamBroken,
     Unavailable,
 )
@@ -59,6 +60,7 @@ __all__ = [
     "RangeLost",
     "Refused",
     "Snapshot",
+    "SourceChanged",
     "Step",
     "Team",
     "TeamBroken",

@@ -52,6 +52,8 @@ class Stage:
         """The hidden group that stands for `name`."""
         self.revision = Revision(pool)
         """The commit that publishes it."""
+        self.is_private = False
+        """Whether the new arrays are for their owner alone, wherever they go."""
         self._groups: list[str] = []
         self._host = _nearest_group(pool, name)
         """The group that was to take it when the work began."""
@@ -155,7 +157,8 @@ class Stage:
 
         for name in (self._final(each.name) for each in arrays):
             parent = next((at for at in reversed(lineage(name)[:-1]) if at in groups), "")
-            if access := _access.like(self.pool, [olds[name]]) if name in olds else usual(parent):
+            access = _access.like(self.pool, [olds[name]]) if name in olds else usual(parent)
+            if access := access | {"mode": 0o600} if self.is_private else access:
                 self.revision.set_access(name, **access)
 
     def _final(self, hidden: str) -> str:

@@ -84,8 +84,13 @@ class Array(Node[_native.ArrayInfo]):
 
     @property
     def written_bytes(self) -> int:
-        """The bytes that quotas count: those written, before compression, less runs of zeros."""
+        """Those written, before compression, less runs of zeros. Quotas omit external ones."""
         return self._describe().written_bytes
+
+    @property
+    def external_bytes(self) -> int:
+        """How many of its written bytes were imported in place, and still rest on their files."""
+        return self._describe().external_bytes
 
     @property
     def fill_value(self) -> Any:

@@ -26,7 +26,7 @@ from saltpan.account import format_bytes
 
 _OF_ANY_IMPORT = ("drop", "revision", "room_check", "jobs", "progress")
 _OF_A_JOIN = (
-    *("along", "append", "stack", "recode", "lossy"),
+    *("along", "append", "in_place", "stack", "recode", "lossy"),
     *("overlap", "allow_repeats", "allow_gaps"),
 )
 
@@ -101,6 +101,11 @@ def _parser() -> argparse.ArgumentParser:
     # why it is off and when to use it, and name its journal entry.
     load.add_argument("--append", action="store_true", help="add their steps and variables to NAME")
     load.add_argument(
+        "--in-place",
+        action="store_true",
+        help="copy only coordinates and an index; the files lie in an archive, and must not change",
+    )
+    load.add_argument(
         "--start", type=int, metavar="STEP", help="with --append, the length that NAME must have"
     )
     for flag, text in {
@@ -135,6 +140,13 @@ def _parser() -> argparse.ArgumentParser:
         action=argparse.BooleanOptionalAction,
         default=os.environ.get("SLURM_PROCID", "0") != "0",
         help="only copy files for the same command elsewhere; under srun, all tasks but the first",
+    )
+    fetch = commands.add_parser("stage", description="Fetch what was imported in place, now.")
+    fetch.add_argument("name", metavar="NAME", help="an array, or the arrays under this name")
+    fetch.add_argument(
+        "--keep",
+        action="store_true",
+        help="make the bytes the pool's own, so that the files can go",
     )
     save = commands.add_parser("export", description="Write the arrays under NAME, at one version.")
     save.add_argument("name", metavar="NAME", help="the array NAME/variable becomes a variable")
@@ -223,9 +235,9 @@ def _parser() -> argparse.ArgumentParser:
     )
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
-    for command in (load, restore):
+    for command in (load, fetch, restore):
         command.add_argument("--jobs", type=int, default=4, help="how many parts to copy at once")
-    for command in (load, save):
+    for command in (load, fetch, save):
         command.add_argument(
             "--progress",
             action=argparse.BooleanOptionalAction,
@@ -387,7 +399,18 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     size = ""
     with contextlib.suppress(saltpan.Error):  # The import is done, whatever happens here.
         size = f" ({format_bytes(sum(pool.open(name).nbytes for name in names))})"
-    return f"imported {_count(names)}{size} under {args.name.rstrip('/')}/"
+    how = " in place" * args.in_place
+    return f"imported {_count(names)}{size}{how} under {args.name.rstrip('/')}/"
+
+
+def _stage(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    from saltpan import transfer
+
+    found = transfer.stage(pool, args.name, keep=args.keep, jobs=args.jobs, progress=args.progress)
+    if left := found.external_bytes - found.staged_bytes:
+        problem = f"the flash has no room for {format_bytes(left)}, which reads will fetch again"
+        warnings.warn(problem, stacklevel=1)
+    return f"{'kept' if args.keep else 'staged'} {format_bytes(found.staged_bytes)}"
 
 
 def _export(pool: saltpan.Pool, args: argparse.Namespace) -> str:
@@ -455,7 +478,7 @@ def _run(args: argparse.Namespace) -> str:
     attached = os.environ.get("SALTPAN_POOL")
     elsewhere = args.pool and not (attached and os.path.abspath(args.pool) == attached)
     pool, started = saltpan.connect(args.pool if elsewhere else None), time.monotonic()
-    runners = (_import, _export, _truncate, _diff, _backup, _restore, _purge)
+    runners = (_import, _stage, _export, _truncate, _diff, _backup, _restore, _purge)
     commands = {each.__name__[1:]: each for each in runners}
     return f"{commands[args.command](pool, args)} in {time.monotonic() - started:.1f} s"
 

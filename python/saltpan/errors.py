@@ -34,6 +34,10 @@ class RangeLost(Error):
         self.bytes = range(start, stop)
 
 
+class SourceChanged(RangeLost):
+    """A file that was imported in place is no longer what was indexed. Import it again."""
+
+
 class Unavailable(Error):
     """The call could not be served now (no quorum, own node gone, timeout). It changed nothing."""
 

@@ -135,6 +135,8 @@ pub enum Command {
     },
     /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
     Import(Delegated),
+    /// Fetch what was imported in place, or make it the pool's own: stage NAME [--keep]
+    Stage(Delegated),
     /// Write a netCDF file or Zarr store: export NAME FILE
     Export(Delegated),
     /// Shorten an array or a dataset: truncate NAME LENGTH [--along DIM]

@@ -307,7 +307,7 @@ fn list(pool: &Pool, prefix: &str, summarize: bool, only_groups: bool) -> Result
     }
     let staged =
         if prefix.is_empty() { pool.list_staged(STAGING_PREFIX)?.arrays } else { Vec::new() };
-    let staged_bytes = staged.iter().map(|array| array.written_bytes).sum();
+    let staged_bytes = staged.iter().map(|array| array.written_bytes - array.external_bytes).sum();
     if staged_bytes > 0 {
         let size = Size(staged_bytes);
         eprintln!("Unfinished imports and writes hold {size}; see `saltpan ls -s .staging`.");
@@ -346,27 +346,33 @@ fn list_groups(groups: &[GroupInfo]) -> Result<()> {
 }
 
 fn list_arrays(arrays: &[ArrayInfo]) -> Result<()> {
-    let row = |ArrayInfo { spec, access, written_bytes, modified_s, .. }: &ArrayInfo| {
-        let shape: Vec<_> = spec.shape.iter().map(u64::to_string).collect();
-        vec![
-            spec.name.clone(),
-            format!("({})", shape.join(", ")),
-            spec.dtype.clone(),
-            Size(spec.bytes()).to_string(),
-            user_name(access.owner),
-            group_name(access.group),
-            format!("{:03o}", access.mode),
-            Size(*written_bytes).to_string(),
-            date(*modified_s),
-            if spec.scratch { "scratch" } else { "" }.into(),
-        ]
-    };
+    let row =
+        |ArrayInfo { spec, access, written_bytes, modified_s, external_bytes, .. }: &ArrayInfo| {
+            let shape: Vec<_> = spec.shape.iter().map(u64::to_string).collect();
+            vec![
+                spec.name.clone(),
+                format!("({})", shape.join(", ")),
+                spec.dtype.clone(),
+                Size(spec.bytes()).to_string(),
+                user_name(access.owner),
+                group_name(access.group),
+                format!("{:03o}", access.mode),
+                Size(*written_bytes).to_string(),
+                date(*modified_s),
+                if spec.scratch { "scratch".into() } else { in_place(*external_bytes) },
+            ]
+        };
     let headings =
         ["NAME", "SHAPE", "DTYPE", ">SIZE", "OWNER", "GROUP", "MODE", ">WRITTEN", "MODIFIED", ""];
     print(&headings, arrays.iter().map(row).collect())
 }
 
 /// Adds the arrays up by the part of their names that follows `prefix`.
+/// Says how many bytes rest on an archive's files, if any do.
+fn in_place(bytes: u64) -> String {
+    if bytes > 0 { format!("{} in place", Size(bytes)) } else { String::new() }
+}
+
 fn list_datasets(prefix: &str, arrays: &[ArrayInfo]) -> Result<()> {
     let mut datasets: BTreeMap<&str, Vec<&ArrayInfo>> = BTreeMap::new();
     for array in arrays {
@@ -386,9 +392,10 @@ fn list_datasets(prefix: &str, arrays: &[ArrayInfo]) -> Result<()> {
             Vec::from_iter(owners.into_iter().map(user_name)).join(","),
             total(|array| array.written_bytes),
             date(arrays.iter().map(|array| array.modified_s).max().unwrap_or(0)),
+            in_place(arrays.iter().map(|array| array.external_bytes).fold(0, u64::saturating_add)),
         ]
     };
-    let headings = ["NAME", "", ">SIZE", "OWNER", ">WRITTEN", "MODIFIED"];
+    let headings = ["NAME", "", ">SIZE", "OWNER", ">WRITTEN", "MODIFIED", ""];
     print(&headings, datasets.into_iter().map(row).collect())
 }
 

@@ -91,6 +91,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
             _ => delegate::to_bench(&[], &rest.args),
         },
         Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),
+        Command::Stage(rest) => delegate::to_python(&target, "stage", &rest.args),
         Command::Export(rest) => delegate::to_python(&target, "export", &rest.args),
         Command::Truncate(rest) => delegate::to_python(&target, "truncate", &rest.args),
         Command::Diff(rest) => delegate::to_python(&target, "diff", &rest.args),

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, Weak};
 use std::time::{Duration, Instant};
 
 use rangemap::RangeSet;
+use saltpan_proto::external::{ChunkTable, Sample, Staged};
 use saltpan_proto::local::{BlockGrid, Call, ReadRange, Reply, ToNode};
 
 use crate::complaints::Complaint;
@@ -228,6 +229,49 @@ impl Transaction {
         let mut totals = Vec::from_iter(totals);
         totals.sort_by_key(|&(_, bytes)| Reverse(bytes));
         Ok(totals)
+    }
+
+    /// Points a range's bytes from `start` on at chunks of files. The range must have no view.
+    #[doc(hidden)]
+    pub fn write_external(
+        &self,
+        range: usize,
+        start: u64,
+        table: ChunkTable,
+        sample: Option<Sample>,
+    ) -> Result<()> {
+        let open = self.open()?;
+        let range = open.range(range, start, 0)?;
+        if range.view().is_some() {
+            return Err(Error::bad_value("a range that has a view cannot be pointed at files"));
+        }
+        let call =
+            Call::StoreExternal { range: range.remote.name(), start, table: table.into(), sample };
+        match open.remote.link.call(call, WaitLimit::interruptible(None))? {
+            Reply::Done => Ok(()),
+            Reply::Doomed(error) => Err(error).inspect_err(|error| open.remote.fail(error)),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// Counts the committed bytes that lie in files, among some of a range's. If it `fetches`, the
+    /// nodes also decode them and keep them on flash.
+    #[doc(hidden)]
+    pub fn stage(&self, range: usize, packed: Range<u64>, fetches: bool) -> Result<Staged> {
+        let open = self.open()?;
+        open.reading(open.range(range, packed.end, 0)?, |range, _| {
+            let (mut all, mut from) = (Staged::default(), packed.start);
+            while from < packed.end {
+                let call = Call::Stage { range: range.name(), packed: from..packed.end, fetches };
+                match range.txn.link.call(call, WaitLimit::interruptible(None))? {
+                    Reply::Staged { staged, until } if until > from => {
+                        (all, from) = (all + staged, until)
+                    }
+                    other => return Err(unexpected(&other)),
+                }
+            }
+            Ok(all)
+        })
     }
 
     /// Says that the next copies into a range are `len` bytes like the `sample`, which is 32 frames of

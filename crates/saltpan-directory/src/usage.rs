@@ -15,6 +15,9 @@ pub(crate) struct Cost {
     pub data_bytes: u64,
     /// What those take on flash. It is known only for old versions, and is zero for the newest.
     pub flash_bytes: u64,
+    /// Further array bytes that are in an archive's files. They are counted only for the newest versions.
+    #[serde(default)]
+    pub external_bytes: u64,
 }
 
 impl std::ops::Add for Cost {
@@ -25,6 +28,7 @@ impl std::ops::Add for Cost {
             memory_bytes: self.memory_bytes + other.memory_bytes,
             data_bytes: self.data_bytes + other.data_bytes,
             flash_bytes: self.flash_bytes + other.flash_bytes,
+            external_bytes: self.external_bytes + other.external_bytes,
         }
     }
 }
@@ -63,6 +67,7 @@ impl Usage {
         cost.memory_bytes = cost.memory_bytes + new.memory_bytes - old.memory_bytes;
         cost.data_bytes = cost.data_bytes + new.data_bytes - old.data_bytes;
         cost.flash_bytes = cost.flash_bytes + new.flash_bytes - old.flash_bytes;
+        cost.external_bytes = cost.external_bytes + new.external_bytes - old.external_bytes;
         if *cost == Cost::default() {
             self.costs.remove(&payer);
         }

@@ -19,10 +19,11 @@ use saltpan_proto::{
     Expected, GroupInfo, Index, Intent, NodeId, Outcome, Page, PinnedArray, Result, Revision,
     SnapshotSummary, TreePage, TxnId, User, Version, check_name, check_name_length, check_ranges,
 };
-use saltpan_runtime::{Counter, Host, Network, Service};
+use saltpan_runtime::{Archives, Counter, Host, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
+use crate::external::StagingHandler;
 use crate::maintenance::{drain_room, flatten};
 use crate::membership::{Issued, Job, dial_back, keep_lease, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
@@ -92,6 +93,7 @@ impl Engine {
         node.network.serve(Service::Engine, Arc::new(PeerHandler(node.clone())));
         node.network.serve(Service::Unsaved, Arc::new(unsaved::Server(node.clone())));
         node.host.spawn(node.residents.clone().keep_within_limit());
+        node.network.serve(Service::Staging, Arc::new(StagingHandler(node.clone())));
         node.host.spawn(keep_lease(node.clone()));
         if node.config.avoids_slow_nodes {
             node.host.spawn(watch(node.clone()));
@@ -281,6 +283,11 @@ impl Engine {
     /// `held` says now.
     pub fn note_refusal(&self, uid: u32, limit: Limit, held: &Counter) {
         self.0.refusals.note(uid, limit, held, self.0.host.now());
+    }
+
+    /// Sets the archives whose files external extents point at.
+    pub fn read_from(&self, archives: Arc<dyn Archives>) {
+        self.0.external.archives.get_or_init(|| archives);
     }
 
     /// Sets where this node's status gets its programs from.

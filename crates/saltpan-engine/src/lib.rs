@@ -4,6 +4,7 @@
 //! - `membership`: this node's lease, and its picture of the others.
 //! - `shards`: putting an extent's bytes on other nodes, getting them back, and holding theirs.
 //! - `transaction`: begin, read, write and commit.
+//! - `external`: reading bytes that stay in the files of an archive.
 //! - `maintenance`: collection, scrubbing, repair and compaction.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -11,6 +12,7 @@ mod budget;
 mod calls;
 mod config;
 mod engine;
+mod external;
 mod maintenance;
 mod membership;
 mod node;

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::budget::ByteSemaphore;
 use crate::config::Config;
+use crate::external::state::External;
 use crate::maintenance::garbage_candidates::GarbageCandidates;
 use crate::membership::aborts::Aborts;
 use crate::membership::ids::Ids;
@@ -91,6 +92,7 @@ pub(crate) struct Node {
     pub series: Arc<SeriesCache>,
     pub referrals: Mutex<Referrals>,
     pub frame_indexes: IndexCache,
+    pub external: External,
     /// Shards that others are sending here.
     pub inbox: Inbox,
     pub partial_puts: PartialPuts,
@@ -167,6 +169,7 @@ impl Node {
             maps: Mutex::new(MapCache::new(config.memory_bytes, &control, &host, &series)),
             series,
             referrals: Mutex::new(Referrals::new(config.memory_bytes)),
+            external: External::new(config.memory_bytes),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
             partial_puts: PartialPuts::default(),
@@ -246,7 +249,8 @@ impl Node {
     }
 
     pub fn new_series_id(&self) -> SeriesId {
-        SeriesId([(); 3].map(|()| self.host.random() as u32))
+        let id = SeriesId([(); 3].map(|()| self.host.random() as u32));
+        if id.is_external() { self.new_series_id() } else { id }
     }
 
     /// Runs `work`, and adds the microseconds that it takes to one of the node's counters.

@@ -10,8 +10,14 @@ pub const HEADER_BYTES: usize = 18;
 /// In the order of their codes on the wire.
 pub const LANES: [Lane; 5] = [Lane::Control, Lane::Urgent, Lane::Read, Lane::Write, Lane::Program];
 /// Likewise.
-pub const SERVICES: [Service; 5] =
-    [Service::Directory, Service::Engine, Service::Cache, Service::Team, Service::Unsaved];
+pub const SERVICES: [Service; 6] = [
+    Service::Directory,
+    Service::Engine,
+    Service::Cache,
+    Service::Team,
+    Service::Unsaved,
+    Service::Staging,
+];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {

@@ -1,5 +1,6 @@
 //! A node's configuration file. `deploy/node.toml` is an example.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -11,6 +12,7 @@ use saltpan_proto::recovery::{check_address, check_socket_address};
 use saltpan_proto::{NodeId, PAGE_BYTES, Size};
 use serde::{Deserialize, Serialize};
 
+use crate::archives::{self, Archive};
 use crate::dirs::Dirs;
 
 const MIN_MEMORY: Size = Size(64 << 20);
@@ -97,6 +99,9 @@ pub struct Config {
     pub rebuild_hold_s: Option<u32>,
     /// The log's format. JSON by default.
     pub log: Option<LogFormat>,
+    /// The folders whose files may be imported in place, by name. Every node needs the same names.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub archives: BTreeMap<String, Archive>,
 }
 
 fn default_key() -> PathBuf {
@@ -152,6 +157,7 @@ impl Config {
     pub fn check(&self) -> Result<()> {
         self.check_addresses()?;
         self.dir.check()?;
+        archives::folders(&self.archives)?;
         self.check_amounts()
     }
 

@@ -1,6 +1,7 @@
 //! The daemon: reads a node's [`Config`], claims its directory and sockets, and assembles its parts.
 
 mod allocator;
+mod archives;
 mod config;
 mod daemon;
 mod dirs;
@@ -21,6 +22,7 @@ mod upgrade;
 mod usage;
 mod wear;
 
+pub use archives::Archive;
 pub use config::{Config, LogFormat};
 pub use daemon::{PortInUse, STOP_WITHIN, run};
 pub use dirs::Dirs;

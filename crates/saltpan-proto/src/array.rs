@@ -272,6 +272,9 @@ pub struct ArrayInfo {
     pub modified_s: u64,
     /// Orders it among the children of its group. Not given for a range.
     pub position: u64,
+    /// How many of its written bytes are in an archive's files. Not given for a range.
+    #[serde(default)]
+    pub external_bytes: u64,
 }
 
 /// A named version of every array and group under a prefix, kept until it is deleted.

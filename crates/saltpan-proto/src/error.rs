@@ -93,6 +93,12 @@ pub enum Reason {
     OtherRows,
     /// A version is only for those who hold it already, and the user does not.
     NotHeld,
+    /// A file that bytes were imported from in place is not what was indexed.
+    SourceChanged,
+    /// Such a file is gone, or one of its chunks is damaged.
+    SourceLost,
+    /// A node cannot read these chunks where they lie, so their values must be copied.
+    NotInPlace,
 }
 
 /// What has happened to something that a change relied on.
@@ -153,6 +159,9 @@ impl Reason {
             Self::OtherRows => "other_rows",
             Self::NotHeld => "not_held",
             Self::Forgotten => "forgotten",
+            Self::SourceChanged => "source_changed",
+            Self::SourceLost => "source_lost",
+            Self::NotInPlace => "not_in_place",
         }
     }
 
@@ -172,7 +181,8 @@ impl Reason {
             | Self::NotKept => ErrorKind::Unavailable,
             Self::Quota | Self::OldVersions => ErrorKind::NoSpace,
             Self::NotHeld => ErrorKind::PermissionDenied,
-            Self::TooLarge | Self::NotRepeatable => ErrorKind::BadValue,
+            Self::TooLarge | Self::NotRepeatable | Self::NotInPlace => ErrorKind::BadValue,
+            Self::SourceChanged | Self::SourceLost => ErrorKind::RangeLost(0..0),
         }
     }
 

@@ -94,7 +94,8 @@ pub struct Extent {
     /// Its size in bytes.
     pub len: u64,
     /// If it is compressed, its stored size: frames of [`FRAME_BYTES`] end to end, and then their
-    /// index. It is the stored bytes that are cut into shards.
+    /// index. It is the stored bytes that are cut into shards. Those of an [external](crate::external)
+    /// extent are a table of chunks.
     pub compressed_len: Option<NonZeroU32>,
     /// How it is cut.
     pub layout: Layout,
@@ -191,6 +192,11 @@ impl Source {
             Self::Hole => None,
             Self::Series { id, .. } => Some(id),
         }
+    }
+
+    /// Whether the bytes are in an archive's files.
+    pub fn is_external(self) -> bool {
+        self.series().is_some_and(SeriesId::is_external)
     }
 
     /// The place this many bytes further on.

@@ -65,6 +65,21 @@ impl SeriesId {
     /// The length of [`ZEROS`](Self::ZEROS), and of [`FILL`](Self::FILL).
     pub const ZEROS_BYTES: u64 = 1 << 31;
 
+    /// The last 40 bits of the id of an external series. Its first 56 are random.
+    const EXTERNAL_MARK: (u8, u32) = (0xe7, 0xe87e_4a41);
+
+    /// Whether its extents are [external](crate::external). The id says so because that is all that
+    /// an entry of a map has, and quotas must tell such bytes from others.
+    pub fn is_external(self) -> bool {
+        (self.0[1] as u8, self.0[2]) == Self::EXTERNAL_MARK
+    }
+
+    /// The id of an external series that starts like this one.
+    pub fn as_external(self) -> Self {
+        let (byte, word) = Self::EXTERNAL_MARK;
+        Self([self.0[0], self.0[1] & !0xff | u32::from(byte), word])
+    }
+
     /// Whether it has no record and no shards.
     pub fn is_virtual(self) -> bool {
         self == Self::ZEROS || self == Self::FILL

@@ -20,6 +20,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::directory::DrainMode;
+use crate::external::{ChunkTable, Sample, Staged};
 use crate::job::JobRecord;
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
@@ -320,6 +321,11 @@ pub enum Call {
     CheckService,
     /// See [`Query::Givers`](crate::directory::Query::Givers), for the caller. Answers `Givers`.
     Givers,
+    /// Like `Store`, for bytes from the packed offset `start` on that stay in files. If it fails, the
+    /// transaction can go on.
+    StoreExternal { range: RangeRef, start: u64, table: Box<ChunkTable>, sample: Option<Sample> },
+    /// Counts the committed bytes that lie in files, and if it `fetches` stages them. Answers `Staged`.
+    Stage { range: RangeRef, packed: Range<u64>, fetches: bool },
 }
 
 /// A range that a program had before its node restarted.
@@ -447,4 +453,9 @@ pub enum Reply {
     /// The id of the array that a change has made.
     Created(ArrayId),
     Givers(Vec<(u32, Version)>),
+    /// Up to the packed offset `until`. Ask again from there.
+    Staged {
+        staged: Staged,
+        until: u64,
+    },
 }

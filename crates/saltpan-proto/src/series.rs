@@ -72,6 +72,7 @@ pub struct ExtentRef<'a> {
     /// That set.
     pub set: &'a HolderSet,
     row: Row,
+    is_external: bool,
 }
 
 impl ExtentRef<'_> {
@@ -94,7 +95,10 @@ impl ExtentRef<'_> {
     pub fn has_possible_size(&self) -> bool {
         let (len, compressed_len) = (self.plain_len(), self.row.compressed_len);
         (1..=u64::from(u32::MAX)).contains(&len)
-            && compressed_len.is_none_or(|it| u64::from(it.get()) > Extent::index_bytes(len))
+            && match compressed_len {
+                Some(it) => self.is_external || u64::from(it.get()) > Extent::index_bytes(len),
+                None => !self.is_external,
+            }
     }
 
     /// Its offsets in the series that cannot be read if only the holders at the `present` places of
@@ -158,7 +162,8 @@ impl Series {
     pub fn get(&self, number: u32) -> Option<ExtentRef<'_>> {
         let (&row, set_number) = self.rows.get(number as usize).map(|it| (it, it.set.into()))?;
         let set = self.sets.get(set_number)?;
-        Some(ExtentRef { number, bytes: self.bytes_of(number), set_number, set, row })
+        let (bytes, is_external) = (self.bytes_of(number), self.id.is_external());
+        Some(ExtentRef { number, bytes, set_number, set, row, is_external })
     }
 
     /// The extents that have not been freed.

@@ -185,6 +185,9 @@ pub struct UserStatus {
     pub directory_bytes: u64,
     /// The limits that it has reached, or nearly.
     pub at_limit: Vec<Limit>,
+    /// The further bytes of its arrays that are in an archive's files.
+    #[serde(default)]
+    pub external_bytes: u64,
 }
 
 /// One range that is locked or waited for.

@@ -139,8 +139,14 @@ fn made(py: Python<'_>, error: Error) -> PyResult<Bound<'_, PyAny>> {
         (Some(Reason::InDoubt), _) => plain("InDoubt"),
         (_, ErrorKind::BadIndex) => py.get_type::<PyIndexError>().call1((message,)),
         (_, ErrorKind::BadValue) => py.get_type::<PyValueError>().call1((message,)),
-        (_, ErrorKind::RangeLost(bytes)) => {
-            class("RangeLost")?.call1((message, &error.name, bytes.start, bytes.end))
+        (reason, ErrorKind::RangeLost(bytes)) => {
+            let is_changed = reason == Some(Reason::SourceChanged);
+            class(if is_changed { "SourceChanged" } else { "RangeLost" })?.call1((
+                message,
+                &error.name,
+                bytes.start,
+                bytes.end,
+            ))
         }
         (_, ErrorKind::OutcomeUnknown(id)) => {
             class("OutcomeUnknown")?.call1((message, id.to_string()))

@@ -19,6 +19,7 @@ pub struct ArrayInfo {
     pub group: u32,
     pub mode: u16,
     pub written_bytes: u64,
+    pub external_bytes: u64,
     pub modified_s: u64,
     pub dims: Option<Vec<String>>,
     pub storage: String,
@@ -27,8 +28,15 @@ pub struct ArrayInfo {
 
 impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
     fn from(info: saltpan_proto::ArrayInfo) -> Self {
-        let saltpan_proto::ArrayInfo { id, spec, access, written_bytes, modified_s, position } =
-            info;
+        let saltpan_proto::ArrayInfo {
+            id,
+            spec,
+            access,
+            written_bytes,
+            modified_s,
+            position,
+            external_bytes,
+        } = info;
         Self {
             id: id.0,
             name: spec.name,
@@ -42,6 +50,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             group: access.group,
             mode: access.mode,
             written_bytes,
+            external_bytes,
             modified_s,
             dims: spec.dims,
             storage: spec.storage,

@@ -4,6 +4,7 @@ use pyo3::buffer::PyBuffer;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use saltpan_client::Lattice;
+use saltpan_proto::external::Sample;
 use saltpan_proto::local::Hints;
 use saltpan_proto::{ArrayId, Axis, Declared, Index, Intent};
 
@@ -141,6 +142,32 @@ impl Transaction {
         // SAFETY: as in `writable`.
         let bytes = unsafe { std::slice::from_raw_parts(start(&data), data.len_bytes()) };
         waiting(py, || self.inner.write_from(range, offset, bytes))
+    }
+
+    /// `table` is a `ChunkTable` in JSON. `sample` is some of its bytes, and their offset.
+    fn write_external(
+        &self,
+        py: Python<'_>,
+        range: usize,
+        start: u64,
+        table: &str,
+        sample: Option<(u64, Vec<u8>)>,
+    ) -> PyResult<()> {
+        let table = serde_json::from_str(table).map_err(bad_value)?;
+        let sample = sample.map(|(offset, bytes)| Sample { offset, bytes });
+        waiting(py, || self.inner.write_external(range, start, table, sample))
+    }
+
+    /// How many of these bytes lie in files, and how many of those are staged now.
+    fn stage(
+        &self,
+        py: Python<'_>,
+        range: usize,
+        packed: (u64, u64),
+        fetches: bool,
+    ) -> PyResult<(u64, u64)> {
+        let staged = waiting(py, || self.inner.stage(range, packed.0..packed.1, fetches))?;
+        Ok((staged.external_bytes, staged.staged_bytes))
     }
 
     fn foresee(&self, py: Python<'_>, range: usize, len: u64, sample: &[u8]) -> PyResult<bool> {

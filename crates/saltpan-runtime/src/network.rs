@@ -23,6 +23,8 @@ pub enum Service {
     Team,
     /// What jobs have written since their last saves.
     Unsaved,
+    /// Decoded chunks of an archive's files.
+    Staging,
 }
 
 /// Each lane has its own connection, so that nothing urgent queues behind bulk.

@@ -12,7 +12,7 @@ from saltpan.array import Array
 from saltpan.errors import NotFound, PermissionDenied, RangeLost, Unavailable
 from saltpan.housekeeping._npy_files import NoFileError, Stored
 
-# Unwritten bytes cost their owner nothing, and cost a backup as much time as any others.
+# Unwritten and external bytes cost their owner nothing, and cost a backup as much time as any.
 UNWRITTEN_BYTES = 16 << 30
 _UNWRITTEN_FOR_A_BYTE = 16
 _PAGE_BYTES = 4096
@@ -32,9 +32,10 @@ def save_all(
     """
     infos = [each._describe() for each in arrays]
     allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, UNWRITTEN_BYTES))
-    for info in infos:
-        allowed_bytes[info.owner] += info.written_bytes * _UNWRITTEN_FOR_A_BYTE
-    unwritten_bytes = [a.nbytes - it.written_bytes for a, it in zip(arrays, infos, strict=True)]
+    own_bytes = [it.written_bytes - it.external_bytes for it in infos]
+    for info, own in zip(infos, own_bytes, strict=True):
+        allowed_bytes[info.owner] += own * _UNWRITTEN_FOR_A_BYTE
+    unwritten_bytes = [it.nbytes - own for it, own in zip(arrays, own_bytes, strict=True)]
     is_one_owners = is_named and len(allowed_bytes) == 1
     needed = {os.geteuid(), *(allowed_bytes if is_one_owners else ())}
     files, left_out, costs, own_loss = {}, {}, {}, None
@@ -42,10 +43,11 @@ def save_all(
         info = infos[number]
         allowed_bytes[info.owner] -= unwritten_bytes[number]
         if allowed_bytes[info.owner] < 0 and info.owner not in needed:
-            left_out[info.name] = "it is vast, and hardly written; back it up by its own name"
+            how = "rests on files" if info.external_bytes else "hardly written"
+            left_out[info.name] = f"it is vast, and {how}; back it up by its own name"
         elif info.owner not in needed:
             most_bytes = arrays[number].nbytes if info.written_bytes or any(info.fill) else 0
-            costs[number] = (_PAGE_BYTES + most_bytes) / (info.written_bytes + 1)
+            costs[number] = (_PAGE_BYTES + most_bytes) / (own_bytes[number] + 1)
         else:
             costs[number] = 0
     # A file's header, a fill value and the zeros between scattered bytes take room on the disk, but

@@ -18,8 +18,10 @@ from saltpan.transfer._editing import Naming
 from saltpan.transfer._joining import Join
 from saltpan.transfer._rules import Rules
 from saltpan.transfer.export import export_dataset
+from saltpan.transfer.in_place import check_kinds
+from saltpan.transfer.in_place.staging import Staged, stage
 
-__all__ = ["export_dataset", "import_dataset", "import_files"]
+__all__ = ["Staged", "export_dataset", "import_dataset", "import_files", "stage"]
 
 
 def import_dataset(
@@ -44,15 +46,15 @@ def import_dataset(
     _check_free(pool, name)
     reader = _formats.Reader(_names(drop), rename or {}, attrs or {}, revision=revision)
     path = _existing(path)
-    with _staging.stage(pool, name) as stage:
+    with _staging.stage(pool, name) as hidden:
         with reader.open(path) as dataset:
             reader.check_used({each.path: each.dims for each in dataset.variables})
             _decomposition.of(dataset).warn_if_a_tile(str(path))
             if room_check:
                 _room.check_variables(pool, dataset.variables)
-            arrays = stage.create(dataset)
+            arrays = hidden.create(dataset)
             copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
-        stage.publish_new(arrays)
+        hidden.publish_new(arrays)
     return [f"{name}/{variable.path}" for variable in dataset.variables]
 
 
@@ -69,6 +71,10 @@ def import_files(
     # without loading it all again; the gain was not measured. See journal/joining-files.md.
     append: bool = False,
     start: int | None = None,
+    # Off by default, since the arrays then depend on the files, which must lie under an archive and
+    # never change. It needs no flash, and no time to copy. Use it for what the pool cannot hold, or
+    # reads only in part. See journal/external-extents.md.
+    in_place: bool = False,
     drop: Collection[str] = (),
     rename: Mapping[str, str] | None = None,
     attrs: Mapping[str, Mapping[str, Any]] | None = None,
@@ -114,6 +120,8 @@ def import_files(
             dimension named, and add the variables that it lacks.
         start: With `append`, the length that the dataset must have. An append by order needs it,
             since nothing else would show a repeat.
+        in_place: Copy only coordinates and an index. Values are fetched from the files, which lie
+            under an archive, when they are read. What cannot be is copied, with a warning.
         drop: Variables to leave out, by the names that they have in the files.
         rename: New names for variables and dimensions, such as `{"nav_lat": "nav_lat_u"}`.
         attrs: Attributes to read in place of the files' own, such as `{"temp": {"units": "K"}}`.
@@ -139,6 +147,8 @@ def import_files(
     files, name = [_existing(each).absolute() for each in paths], name.rstrip("/")
     if not files:
         raise ValueError("name at least one file to import")
+    if in_place:
+        check_kinds(files)
     dims = _names(along)
     if isinstance(by, str) and len(dims) != 1:
         remedy = f"write `--by {dims[0]}={by}`" if dims else "add `--along`"
@@ -151,7 +161,7 @@ def import_files(
     )
     labelled = {dim: _naming(pool, name, files, dim, rules) for dim in dims}
     reader = _formats.Reader(drop, rename or {}, attrs or {}, labelled, revision)
-    join = Join(pool, files, name, reader, rules, jobs, room_check)
+    join = Join(pool, files, name, reader, rules, jobs, room_check, in_place)
     if helper:
         join.help(executor)
         return []

@@ -1,7 +1,7 @@
 """What an import does to a stored dataset, all in one commit: more steps, and more variables."""
 
 import contextlib
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -19,13 +19,14 @@ from saltpan.errors import Refused
 from saltpan.snapshot import Snapshot
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Coding
-from saltpan.transfer._copying import SourceError, tile_shape, tiles
+from saltpan.transfer._copying import OpenRange, SourceError, tile_shape, tiles
 from saltpan.transfer._coverage import Box
 from saltpan.transfer._inheriting import Inherited
 from saltpan.transfer._mosaic import inside, shape_of, slices_of
 from saltpan.transfer._overlaps import MapFunction
 
 Convert = Callable[[NDArray[Any], object, str, Coding, Coding], NDArray[Any]]
+Index = Callable[[OpenRange, Variable, Box], None]
 
 _COPIED_BYTES, _SCANNED_BYTES = 4 << 20, 256 << 20
 
@@ -77,6 +78,7 @@ class Append:
             for each in self._changed
         )
         self._widened: list[Variable] = []
+        self._in_place: set[str] = set()
         lead, name = arrangement.lead, arrangement.sources[0].source
         is_beside = lead is not None and self.start < arrangement.sources[0].sizes.get(lead, 0)
         self._compared = [
@@ -107,7 +109,8 @@ class Append:
         """What the commit writes, beside what is staged."""
         if self._is_rewritten:
             return sum(self._olds[each.path].nbytes for each in self._changed)
-        return sum(each.nbytes - self._olds[each.path].nbytes for each in self._changed)
+        copied = (each for each in self._changed if each.path not in self._in_place)
+        return sum(each.nbytes - self._olds[each.path].nbytes for each in copied)
 
     @property
     def why_copied(self) -> str:
@@ -115,6 +118,16 @@ class Append:
         return (
             "the dataset is rewritten" if self._is_rewritten else "an append stages its steps first"
         )
+
+    def leave_in_place(self, paths: Collection[str]) -> set[str]:
+        """Those of these variables that are stored already. Their new steps stay in the files."""
+        self._in_place = {each.path for each in self._changed if each.path in paths}
+        if self._in_place and self._is_rewritten:
+            raise ValueError(
+                "this append would rewrite the whole dataset, since it recodes a variable or "
+                "lengthens an axis that is not the first; import all the files in place anew"
+            )
+        return self._in_place
 
     def widen_valid_ranges(self, arrangement: Arrangement, mapper: MapFunction) -> None:
         """Let stored variables take the files' ranges, where that makes no stored value valid."""
@@ -132,15 +145,15 @@ class Append:
                 self._widened.append(each)
 
     def publish(
-        self, stage: Stage, name: str, arrays: Mapping[str, Array], convert: Convert
+        self, stage: Stage, name: str, arrays: Mapping[str, Array], convert: Convert, index: Index
     ) -> None:
-        """Commit it. `arrays` are the staged ones, by path."""
+        """Commit it. `arrays` are the staged ones, by path. `index` writes what stays in files."""
         for each in (it.data for it in (*self._compared, *self._widened)):
             stage.revision.expect(each._id, each.name, bytes=each.version)
         changing = (
             self._replacing(stage, name, arrays, convert)
             if self._is_rewritten
-            else self._writing_in_place(stage, arrays)
+            else self._writing_in_place(stage, arrays, index)
         )
         with changing, _locks.publish_lock(stage.pool, name, stage.revision):
             # The commit holds only if the dimensions are as the files were checked against.
@@ -182,7 +195,9 @@ class Append:
                 yield old
 
     @contextlib.contextmanager
-    def _writing_in_place(self, stage: Stage, arrays: Mapping[str, Array]) -> Iterator[None]:
+    def _writing_in_place(
+        self, stage: Stage, arrays: Mapping[str, Array], index: Index
+    ) -> Iterator[None]:
         live = {each.path: _dataset.reopen(each.data) for each in self._changed}
         parts = [(it, box, live[it.path].write(slices_of(box))) for it, box in self._overwritten]
         for each in (it for it in self._changed if it.shape != self._olds[it.path].shape):
@@ -201,6 +216,9 @@ class Append:
         transaction = stage.pool.transaction(*(declared for _, _, declared in parts))
         with stage.revision.carried_by(transaction):
             for number, (each, box, _) in enumerate(parts):
+                if each.path in self._in_place:
+                    index(OpenRange(transaction, number), each, box)
+                    continue
                 slabs = map(slices_of, _slabs(box, each, _COPIED_BYTES))
                 transaction._write_all(map(arrays[each.path].__getitem__, slabs), number)
             yield

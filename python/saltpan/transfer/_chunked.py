@@ -23,6 +23,11 @@ class Chunked:
         self._variable, self._shape = variable, shape
         self.chunks = chunks and chunks[: len(shape)]  # A file spells text along one more axis.
 
+    @property
+    def source(self) -> Any:
+        """The library's own variable."""
+        return self._variable
+
     def __getitem__(self, tile: Any) -> Any:
         if len(pieces := [*self._pieces(tile)]) < 2:
             return self._variable[tile]

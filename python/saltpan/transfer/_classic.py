@@ -1,13 +1,29 @@
-"""How long a classic netCDF file must be. The library reads zeros past the end of a short one."""
+"""Where the values of a classic netCDF file lie. The library reads zeros past a short one's end."""
 
 import math
 import os
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 _TYPE_BYTES = (0, 1, 1, 2, 4, 4, 8, 1, 2, 4, 8, 8)
 """By `nc_type`."""
+
+
+class Place(NamedTuple):
+    """That of a variable's values, or of those in the first record."""
+
+    start: int
+    size: int
+    is_in_records: bool
+
+
+class Layout(NamedTuple):
+    """How many records a file has, the size of each, and each variable's place by its number."""
+
+    records: int
+    record_bytes: int
+    places: list[Place]
 
 
 class _Header:
@@ -51,24 +67,32 @@ def is_truncated(path: Path) -> bool:
             return True
 
 
+def layout(path: Path) -> Layout:
+    """That of a file which is not truncated."""
+    with open(path, "rb") as file:
+        return _layout(_Header(file))
+
+
 def _end_of_values(header: _Header) -> int:
+    records, record_bytes, places = _layout(header)
+    last = (records - 1) * record_bytes
+    present = (it for it in places if records or not it.is_in_records)
+    return max((it.start + it.size + last * it.is_in_records for it in present), default=0)
+
+
+def _layout(header: _Header) -> Layout:
     records = header.count()
     lengths = [header.count() for _ in header.named_items()]
     header.skip_attrs()
-    ends, in_record = [0], []
+    places = []
     for _ in header.named_items():
         shape = [lengths[header.count()] for _ in range(header.count())]
         header.skip_attrs()
         size = _TYPE_BYTES[header.number(4)] * math.prod(filter(None, shape))
         header.count()  # Its padded size, which does not fit here if it is large.
-        end = header.number(header.offset_bytes) + size
-        if 0 in shape:  # The record dimension.
-            in_record.append((end, size))
-        else:
-            ends.append(end)
-    sizes = [size for _, size in in_record]
-    record_bytes = sizes[0] if len(sizes) == 1 else sum(map(_padded, sizes))
-    return max(ends + [end + (records - 1) * record_bytes for end, _ in in_record if records])
+        places.append(Place(header.number(header.offset_bytes), size, 0 in shape))
+    sizes = [it.size for it in places if it.is_in_records]
+    return Layout(records, sizes[0] if len(sizes) == 1 else sum(map(_padded, sizes)), places)
 
 
 def _padded(size: int) -> int:

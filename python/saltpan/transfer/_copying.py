@@ -39,6 +39,10 @@ class OpenRange:
         self._transaction, self._number = transaction, number
         self._shape = transaction.shapes[number]
 
+    def point_at(self, table: str, start: int, sample: tuple[int, bytes] | None) -> None:
+        """From the byte `start` on, it is to hold the chunks of files that a table lists."""
+        self._transaction._opened().native.write_external(self._number, start, table, sample)
+
     def __setitem__(self, tile: Tile, values: NDArray[Any]) -> None:
         shape, tile = self._shape, tile if self._shape else ()
         cut = max((axis for axis, n in enumerate(shape) if values.shape[axis] < n), default=0)

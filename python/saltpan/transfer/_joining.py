@@ -29,7 +29,15 @@ from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
-from saltpan.transfer import _choosing, _decomposition, _inheriting, _planning, _room, _tasks
+from saltpan.transfer import (
+    _choosing,
+    _decomposition,
+    _inheriting,
+    _planning,
+    _room,
+    _tasks,
+    in_place,
+)
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Coding, InexactError
 from saltpan.transfer._copying import (
@@ -40,6 +48,7 @@ from saltpan.transfer._copying import (
     tile_shape,
     tiles,
 )
+from saltpan.transfer._coverage import Box
 from saltpan.transfer._formats import Reader
 from saltpan.transfer._mosaic import Mosaic, OpenFiles, inside, shape_of, slices_of
 from saltpan.transfer._overlaps import MapFunction
@@ -68,6 +77,7 @@ class Join:
     rules: Rules
     jobs: int
     checks_room: bool = True
+    is_in_place: bool = False
 
     def lead(self, executor: Executor | None, progress: bool) -> list[str]:
         """Do all that is left of it, and return the arrays' names."""
@@ -76,14 +86,17 @@ class Join:
         with contextlib.ExitStack() as stack:
             stage = stack.enter_context(_staging.stage(self.pool, self.name, key))
             files = self._summarize(mapper, progress)
+            readers = in_place.Readers.of(self.paths) if self.is_in_place else in_place.Readers()
+            stage.is_private = not readers.are_all
             if self.rules.append:
                 stack.enter_context(_locks.append_lock(self.pool, self.name, stage.revision))
-                paths = self._append(stage, files, receipts, mapper, progress)
+                paths = self._append(stage, files, (receipts, readers), mapper, progress)
             else:
                 plan = self._plan(files, self.paths, mapper)
                 arrays = self._fill(stage, plan, files, mapper, progress)
                 stage.publish_new([*arrays.values()])
                 paths = [*arrays]
+                readers.warn_if_few(self.name)
         receipts.acknowledge()
         return [f"{self.name}/{path}" for path in paths]
 
@@ -105,8 +118,8 @@ class Join:
                 )
             time.sleep(0.2)
         try:
-            for _ in self._work(Stage(self.pool, home, self.name), 0, mapper):
-                pass
+            for copied in self._work(Stage(self.pool, home, self.name), 0, mapper):
+                in_place.warn_of_copies(copied)
         except Error:
             if f"{home}/done" in self.pool and self.pool.list(f"{home}/new"):
                 raise  # Otherwise the leader has ended, and reports how.
@@ -115,10 +128,11 @@ class Join:
         self,
         stage: Stage,
         files: list[Summary],
-        receipts: Receipts,
+        known: tuple[Receipts, in_place.Readers],
         mapper: MapFunction,
         progress: bool,
     ) -> list[str]:
+        receipts, readers = known
         snapshot, outer = _choosing.fix(self.pool, self.name)
         stored = _dataset.read(snapshot, self.name)
         if self.name not in snapshot:
@@ -133,9 +147,11 @@ class Join:
                 f"{self.name!r} is an array, so it cannot hold the files' other variables; append "
                 "to its group, or leave those out with `--drop`"
             )
+        changed = {each.path for each in plan.layout.variables}
+        readers.check(each.data for each in stored.variables if each.path in changed)
         receipts.leave(stage.revision, plan.append.start)
         arrays = self._fill(stage, plan, files, mapper, progress)
-        plan.append.publish(stage, self.name, arrays, self._convert)
+        plan.append.publish(stage, self.name, arrays, self._convert, partial(self._index, plan))
         return [*arrays]
 
     def _plan(
@@ -143,7 +159,7 @@ class Join:
     ) -> Plan:
         arrangement = Arrangement(sources, self.rules)
         _planning.check(arrangement, inputs, self.reader, mapper)
-        return _planning.plan(arrangement, inputs, self.reader, mapper)
+        return _planning.plan(arrangement, inputs, self.reader, mapper, self.is_in_place)
 
     def _fill(
         self, stage: Stage, plan: Plan, files: list[Summary], mapper: MapFunction, progress: bool
@@ -151,11 +167,19 @@ class Join:
         """The staged arrays by path, once they have all the files' values."""
         arrays = self._create(stage, plan, files)
         done = stage.open(f"{stage.home}/done")
-        with tqdm(desc="copying", total=len(done), unit="task", disable=not progress) as bar:
+        notices: dict[str, str] = {}
+        with tqdm(
+            desc="indexing" if self.is_in_place else "copying",
+            total=len(done),
+            unit="task",
+            disable=not progress,
+        ) as bar:
             for timeout in (0, None):  # What no helper has taken, then what they have left.
-                for _ in self._work(stage, timeout, mapper):
+                for copied in self._work(stage, timeout, mapper):
+                    notices = copied | notices
                     if progress:
                         bar.update(int(done[:].sum()) - bar.n)
+        in_place.warn_of_copies(notices)
         for path, file in zip(self.paths, files, strict=True):
             self.reader.check_unchanged(path, file.fingerprint)
         return {each.path: array for each, array in zip(plan.layout.variables, arrays, strict=True)}
@@ -198,7 +222,9 @@ class Join:
         files = [(str(p.resolve()), p.stat().st_size, p.stat().st_mtime_ns) for p in self.paths]
         # A flag that only lets the files pass a check leaves it the same append.
         rules = replace(self.rules, start=None, allow_gaps=False)
-        command = (self.name, rules, self.reader, os.getuid(), files)
+        command = (self.name, rules, self.reader, os.getuid(), files) + (
+            "in place",
+        ) * self.is_in_place
         return hashlib.sha256(repr(command).encode()).hexdigest()[:32]
 
     def _summarize(self, mapper: MapFunction, progress: bool) -> list[Summary]:
@@ -254,7 +280,12 @@ class Join:
 
     def _check_room(self, plan: Plan) -> None:
         variables = {each.path: each for each in plan.layout.variables}
-        writes = [(task, write) for task in plan.tasks for write in task.writes]
+        writes = [
+            (task, write)
+            for task in plan.tasks
+            for write in task.writes
+            if write.path not in task.in_place
+        ]
         sizes = [_tasks.write_bytes(write, variables[write.path]) for _, write in writes]
 
         def samples() -> Iterator[NDArray[Any]]:
@@ -267,8 +298,10 @@ class Join:
         why = f", since {plan.append.why_copied}" if plan.append and copied else ""
         _room.check(self.pool, sum(sizes) + copied, why, samples)
 
-    def _work(self, stage: Stage, timeout: float | None, mapper: MapFunction) -> Iterable[None]:
-        """Do each task that is not done, and whose lock can be had. Yields after each."""
+    def _work(
+        self, stage: Stage, timeout: float | None, mapper: MapFunction
+    ) -> Iterable[dict[str, str]]:
+        """Do each task that is not done, and whose lock can be had. Yields what each returns."""
         # Another attempt replaces them all at once. If it does so after the first is opened, no
         # task of this one can be committed.
         done, tasks, ends = (stage.open(f"{stage.home}/{it}") for it in ("done", "tasks", "ends"))
@@ -279,8 +312,11 @@ class Join:
         texts = [text[offsets[n] : offsets[n + 1]] for n in left]
         return mapper(partial(Join._do_task, replace(self, paths=()), staged), flags, texts)
 
-    def _do_task(self, staged: Dataset, flag: _Flag, text: bytes) -> None:
-        """Copy all that a task names, and set its flag, in one transaction. It may be run again."""
+    def _do_task(self, staged: Dataset, flag: _Flag, text: bytes) -> dict[str, str]:
+        """Copy all that a task names, and set its flag, in one transaction. It may be run again.
+
+        Returns the variables that could not stay in place, each with the reason.
+        """
         task, arrays = Task.decode(text), {each.path: each.data for each in staged.variables}
         if not all(each.path in arrays for each in task.writes):
             raise NotFound("the import's hidden arrays have been published or deleted")
@@ -293,23 +329,34 @@ class Join:
             except Unavailable:
                 if setting._timeout is None:
                     raise
-                return
+                return {}
             transaction.read_into(is_done := np.zeros(1, "u1"), range=len(ranges) + 1)
             if not is_done[0]:
                 self._copy((transaction, staged, task), task.first)
                 transaction.write_from([1])
+        return task.copied
 
     def _copy(self, claim: tuple[Transaction[Any], Dataset, Task], first: int) -> None:
         transaction, staged, task = claim
         with self._reading(task, staged) as parts:
             targets = [OpenRange(transaction, number) for number, _ in enumerate(parts, 1)]
+            parts, targets = in_place.write_all(self.pool, task, parts, targets)
             # Along the first axis, a tile that is one file's saves joining several.
             most = MOST_TILE_BYTES
             if all([*it.data.joined] in ([], [*(it.dims or ())[:1]]) for it in parts):
-                most = min(most, max(1 << 20, *(_bytes_from(it, first) for it in parts)))
+                most = min(most, max([1 << 20, *(_bytes_from(it, first) for it in parts)]))
             copy_variables(
                 self.pool, parts, targets, self.jobs, False, is_to_pool=True, most_tile_bytes=most
             )
+
+    def _index(self, plan: Plan, target: OpenRange, variable: Variable, box: Box) -> None:
+        """Point a range of an append's own transaction at the files that give a box."""
+        if (task := _tasks.joined(plan.appended_in_place, variable.path, box)) is None:
+            return
+        with self._reading(task, plan.layout) as parts:
+            parts, targets = in_place.write_all(self.pool, task, parts, [target])
+            copy_variables(self.pool, parts, targets, self.jobs, False, is_to_pool=True)
+        in_place.warn_of_copies(task.copied)
 
     @contextlib.contextmanager
     def _reading(self, task: Task, targets: Dataset) -> Iterator[list[Variable]]:

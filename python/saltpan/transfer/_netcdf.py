@@ -51,6 +51,12 @@ class _Raw:
             variable.set_var_chunk_cache(size=1)
         self._variable = variable
 
+    @property
+    def place(self) -> tuple[str, str, int]:
+        """Its group's path, name and number in the file, whatever it has been renamed to."""
+        with _LIBRARY:
+            return self._variable.group().path, self._variable.name, self._variable._varid
+
     def __getitem__(self, tile: Any) -> Any:
         try:
             with _LIBRARY:

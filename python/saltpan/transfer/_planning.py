@@ -1,11 +1,11 @@
 """Checking that files make one dataset, and working out all that an import of them will write."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from saltpan._dataset import Dataset
-from saltpan.transfer import _fitting, _gaps, _layout, _overlaps, _tasks
+from saltpan.transfer import _fitting, _gaps, _layout, _overlaps, _tasks, in_place
 from saltpan.transfer._appending import Append, changed_paths
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._formats import Reader
@@ -20,6 +20,7 @@ class Plan:
     layout: Dataset
     tasks: list[Task]
     append: Append | None
+    appended_in_place: Sequence[Task] = ()
 
 
 def check(
@@ -47,7 +48,11 @@ def check(
 
 
 def plan(
-    arrangement: Arrangement, inputs: Sequence[Path | Dataset], reader: Reader, mapper: MapFunction
+    arrangement: Arrangement,
+    inputs: Sequence[Path | Dataset],
+    reader: Reader,
+    mapper: MapFunction,
+    is_in_place: bool = False,
 ) -> Plan:
     """That of sources which have passed the `check`."""
     paths, models = changed_paths(arrangement), {}
@@ -62,4 +67,11 @@ def plan(
     append = Append(arrangement, models[0], layout) if arrangement.stored else None
     if append:
         append.widen_valid_ranges(arrangement, mapper)
-    return Plan(layout, _tasks.cut(arrangement, layout), append)
+    staying = in_place.choose(arrangement, layout) if is_in_place else set()
+    tasks = _tasks.cut(arrangement, layout, staying)
+    if not (append and (appended := append.leave_in_place(staying))):
+        return Plan(layout, tasks, append)
+    # Staged bytes reach a stored array only as a copy, so the append's own commit indexes these.
+    early = [replace(it, writes=[w for w in it.writes if w.path not in appended]) for it in tasks]
+    late = [replace(it, writes=[w for w in it.writes if w.path in appended]) for it in tasks]
+    return Plan(layout, early, append, late)

@@ -7,7 +7,7 @@ file is opened once, and the pool gets whole rows, however narrow the model's ti
 import json
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from itertools import groupby
 from typing import Any, NamedTuple
@@ -24,6 +24,7 @@ from saltpan.transfer._mosaic import inside, shape_of
 _TASK_BYTES = (16 << 20, 128 << 20)
 _TASKS = 16
 """Within those bounds, enough to keep a few processes busy until the end."""
+_INDEXED_BYTES = 1 << 50
 _TASK_FILES = 32
 _ROW_FILES = 256
 """A row of narrow tiles stays in one task up to this many."""
@@ -52,16 +53,20 @@ class Task:
     mosaics: list[tuple[Sequence[str], list[Piece]]] = field(default_factory=list)
     """Joined dimensions, and the pieces along them."""
     writes: list[Write] = field(default_factory=list)
+    in_place: list[str] = field(default_factory=list)
+    """The variables whose values are to stay in the files."""
+    copied: dict[str, str] = field(default_factory=dict)
+    """Once it is done, those of them that could not stay, each with the reason."""
 
     def encode(self) -> bytes:
         """As it is kept in the pool."""
-        fields = [self.first, self.files, self.mosaics, self.writes]
+        fields = [self.first, self.files, self.mosaics, self.writes, self.in_place]
         return json.dumps(fields, separators=(",", ":")).encode()
 
     @classmethod
     def decode(cls, text: bytes) -> "Task":
         """The inverse of `encode`."""
-        first, files, mosaics, writes = json.loads(text)
+        first, files, mosaics, writes, in_place = json.loads(text)
         return cls(
             first,
             files,
@@ -70,6 +75,7 @@ class Task:
                 for dims, pieces in mosaics
             ],
             [Write(path, tuple((a, b) for a, b in box), n) for path, box, n in writes],
+            in_place,
         )
 
 
@@ -87,8 +93,11 @@ class _Place(NamedTuple):
         return (self.cover, self.starts[:-1]) if self.is_narrow else self.source
 
 
-def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
-    """Tasks that write all that the files give of the variables in `layout`."""
+def cut(arrangement: Arrangement, layout: Dataset, in_place: Collection[str] = ()) -> list[Task]:
+    """Tasks that write all that the files give of the variables in `layout`.
+
+    Those that are to stay `in_place` are only indexed, so a task may have any amount of them.
+    """
     variables = {each.path: each for each in layout.variables if each.nbytes}
     covers = [
         (cover, own)
@@ -96,13 +105,15 @@ def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
         if (own := [variables[path] for path in cover.paths if path in variables])
     ]
     places, sizes = _measure(arrangement, covers)
-    task_bytes = _task_bytes(sum(sizes.values()))
+    task_bytes = _INDEXED_BYTES if in_place else _task_bytes(sum(sizes.values()))
     tasks: list[Task] = []
     groups, numbers = np.full(len(arrangement.sources), -1, np.int32), dict[int, int]()
     for files in _neighbours(places, sizes, task_bytes):
         groups[files] = len(tasks)
         tasks.append(Task(len(numbers), [arrangement.sources[each].source for each in files]))
         numbers.update((each, at) for at, each in enumerate(files, len(numbers)))
+    for task in tasks:
+        task.in_place = sorted(in_place)
     for cover, own in covers:
         pieces = defaultdict(list)
         for piece in (each for each in cover.owned if each.source in numbers):
@@ -117,6 +128,17 @@ def cut(arrangement: Arrangement, layout: Dataset) -> list[Task]:
             ]
             task.mosaics.append((cover.dims, pieces[group]))
     return [part for task in tasks for part in _parts(task, variables, task_bytes)]
+
+
+def joined(tasks: Sequence[Task], path: str, box: Box) -> Task | None:
+    """One task that writes a box of a variable from what these give of it, if they give any."""
+    files = {number: file for it in tasks for number, file in enumerate(it.files, it.first)}
+    mosaics = [it.mosaics[w.mosaic] for it in tasks for w in it.writes if w.path == path]
+    pieces = [*dict.fromkeys(piece for _, own in mosaics for piece in own)]
+    names = [files[number] for number in range(len(files))]
+    return (
+        Task(0, names, [(mosaics[0][0], pieces)], [Write(path, box, 0)], [path]) if pieces else None
+    )
 
 
 def write_bytes(write: Write, variable: Variable) -> int:

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use saltpan_node::{Config, Drives};
+use saltpan_node::{Archive, Config, Drives};
 use saltpan_proto::directory::RESTART_GRACE;
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{NodeId, PoolId, Size};
@@ -46,6 +46,9 @@ pub struct UpArgs {
     /// The flash that each node may use [default: an equal part of the disk's free space]
     #[arg(long, value_name = "SIZE")]
     flash: Option<Size>,
+    /// A folder whose files may be imported in place, like ocean=file:///data/ocean
+    #[arg(long, value_name = "NAME=URL")]
+    archive: Vec<String>,
     /// Any other setting of the node's configuration file, for the nodes that this starts
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
@@ -196,6 +199,16 @@ impl UpArgs {
             ensure!(given.insert(key), "`{key}` is given twice, and takes only one value");
             node =
                 with_setting(&node, setting).with_context(|| format!("cannot --set {setting}"))?;
+        }
+        let mut named = HashSet::new();
+        for archive in &self.archive {
+            let (name, url) =
+                archive.split_once('=').context("write --archive as NAME=file:///path")?;
+            ensure!(
+                named.insert(name),
+                "archive {name:?} is given twice, and takes only one folder"
+            );
+            node.archives.insert(name.into(), Archive { url: url.into() });
         }
         node.check()?;
         Ok(node)

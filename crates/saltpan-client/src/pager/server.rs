@@ -419,7 +419,8 @@ impl Server {
         let is_unavailable =
             matches!(error, Error { kind: ErrorKind::Unavailable, reason: None, .. });
         // Holders count as gone after a few seconds. A pin can report that, but a thread can only die.
-        let may_return = matches!(error.kind, ErrorKind::RangeLost(_)) && view.backing.is_saved();
+        let may_return = matches!(error, Error { kind: ErrorKind::RangeLost(_), reason: None, .. })
+            && view.backing.is_saved();
         let error = view.backing.refusal().unwrap_or(error);
         let is_hopeless = |waiter: &mut Waiter| {
             let may_pass =

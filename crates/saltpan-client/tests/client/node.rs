@@ -385,6 +385,7 @@ fn open(intent: &Intent) -> Opened {
             spec,
             access,
             written_bytes: 0,
+            external_bytes: 0,
             modified_s: 0,
             position: 0,
         },

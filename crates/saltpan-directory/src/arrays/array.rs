@@ -187,6 +187,16 @@ impl Array {
         self.map.live.bytes().saturating_sub(self.overlaid_bytes) + self.overlay.live.bytes()
     }
 
+    /// Those of its stored bytes that are in an archive's files. No overlay hides any.
+    pub fn external_bytes(&self) -> u64 {
+        self.layers().iter().map(|map| map.live.external_bytes()).sum()
+    }
+
+    /// The others, which count against a quota.
+    pub fn charged_bytes(&self) -> u64 {
+        self.stored_bytes().saturating_sub(self.external_bytes())
+    }
+
     pub fn retired_entries(&self) -> usize {
         self.layers().iter().map(|map| map.retired.entries()).sum()
     }
@@ -442,7 +452,12 @@ impl Array {
         let description_bytes = if is_kept_for_others { 0 } else { self.description_bytes() };
         let maps_bytes: u64 = self.layers().iter().map(|map| map.unparked_memory_bytes()).sum();
         let memory_bytes = description_bytes + maps_bytes;
-        Cost { memory_bytes, data_bytes: self.stored_bytes(), flash_bytes: 0 }
+        Cost {
+            memory_bytes,
+            data_bytes: self.charged_bytes(),
+            flash_bytes: 0,
+            external_bytes: self.external_bytes(),
+        }
     }
 
     /// What its old versions cost those who keep them. Bytes that many versions share are charged

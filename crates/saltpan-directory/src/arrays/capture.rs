@@ -27,6 +27,8 @@ pub(crate) struct SavedRecord {
     /// See [`Array::without_bytes`].
     pub record: Array,
     pub stored_bytes: u64,
+    #[serde(default)]
+    pub external_bytes: u64,
 }
 
 impl Capture {
@@ -49,8 +51,11 @@ impl Capture {
         if !self.is_unsaved(record.id) {
             return;
         }
-        let saved =
-            SavedRecord { record: record.without_bytes(), stored_bytes: record.stored_bytes() };
+        let saved = SavedRecord {
+            record: record.without_bytes(),
+            stored_bytes: record.stored_bytes(),
+            external_bytes: record.external_bytes(),
+        };
         self.saved.insert(record.id, saved.into());
         if record.may_read(&self.user) {
             record.snapshots.insert(self.version, self.user.uid);

@@ -51,6 +51,9 @@ impl LiveMap {
         let (grid, unjoined) = (self.grid().clone(), &mut self.unjoined);
         let may_join = |places: Range<usize>| {
             let some = &entries[places];
+            if some.iter().any(|it| it.external_len() > 0) {
+                return false;
+            }
             let births = some.iter().map(|it| it.born).minmax().into_option();
             let must_wait = births.is_some_and(|(first, last)| is_kept(first..last));
             let ends = some.first().into_iter().chain(some.last()).filter(|_| must_wait);

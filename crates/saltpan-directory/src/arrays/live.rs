@@ -40,9 +40,18 @@ pub(crate) struct Fragmentation {
 pub(crate) struct Under {
     /// How many of its bytes are stored.
     pub bytes: u64,
+    /// How many of those are in an archive's files.
+    pub external_bytes: u64,
     /// How many entries it covers wholly, and how many in part.
     pub covered: usize,
     pub cut: usize,
+}
+
+impl Under {
+    /// The bytes that count against a quota.
+    pub fn charged_bytes(&self) -> u64 {
+        self.bytes - self.external_bytes
+    }
 }
 
 /// How far [`LiveMap::split_along`] got.
@@ -64,6 +73,9 @@ pub(crate) struct LiveMap {
     windows: BTreeMap<u64, Fragmentation>,
     fragmented: BTreeSet<u64>,
     pub(super) unjoined: Unjoined,
+    /// Those of `bytes` that are in an archive's files.
+    #[serde(default)]
+    external_bytes: u64,
 }
 
 impl Serialize for LiveMap {
@@ -115,6 +127,10 @@ impl LiveMap {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    pub fn external_bytes(&self) -> u64 {
+        self.external_bytes
     }
 
     /// The segments within `bytes`, ascending and clipped. Tiles are not among them.
@@ -217,13 +233,21 @@ impl LiveMap {
 
     pub fn under(&self, tile: &Tile, budget: &StepBudget) -> Under {
         if let Some(same) = self.tiles.same_as(tile) {
-            return Under { bytes: same.len, covered: 1, cut: 0 };
+            return Under {
+                bytes: same.len,
+                external_bytes: same.external_len(),
+                covered: 1,
+                cut: 0,
+            };
         }
-        let runs = self.segments_under(tile, budget).map(|(it, shared)| (it.len, shared));
+        let runs = self.segments_under(tile, budget);
+        let runs = runs.map(|(it, shared)| (it.len, it.external_len(), shared));
         let tiles = self.tiles_under(tile, budget).into_iter();
+        let tiles = tiles.map(|(it, part)| (it.len, it.external_len(), self.grid.len(&part)));
         let mut under = Under::default();
-        for (len, shared) in runs.chain(tiles.map(|(it, part)| (it.len, self.grid.len(&part)))) {
+        for (len, external_len, shared) in runs.chain(tiles) {
             under.bytes += shared;
+            under.external_bytes += shared.min(external_len);
             *if shared == len { &mut under.covered } else { &mut under.cut } += 1;
         }
         under
@@ -231,7 +255,12 @@ impl LiveMap {
 
     /// Adds a segment where there is none.
     pub fn insert(&mut self, segment: Segment) {
-        self.count(segment.start, segment.len, segment.weight(), segment.born);
+        self.count(
+            segment.start,
+            (segment.len, segment.external_len()),
+            segment.weight(),
+            segment.born,
+        );
         self.segments.insert(segment);
     }
 
@@ -246,16 +275,17 @@ impl LiveMap {
 
     /// Puts a tile in the place of those that have its bytes.
     pub(super) fn replace(&mut self, old: &[TileSegment], new: TileSegment) {
-        self.count(new.tile.span.start, new.len, new.weight(), new.born);
+        self.count(new.tile.span.start, (new.len, new.external_len()), new.weight(), new.born);
         for it in old {
             self.tiles.remove(&self.grid, it.key());
-            self.uncount(it.tile.span.start, it.len, it.weight());
+            self.uncount(it.tile.span.start, (it.len, it.external_len()), it.weight());
         }
         self.tiles.insert(&self.grid, new);
     }
 
-    fn count(&mut self, start: u64, len: u64, weight: u64, born: Version) {
+    fn count(&mut self, start: u64, (len, external_len): (u64, u64), weight: u64, born: Version) {
         self.bytes += len;
+        self.external_bytes += external_len;
         if weight > 0 {
             let number = start / WINDOW_BYTES;
             let window = self.windows.entry(number).or_default();
@@ -383,7 +413,7 @@ impl LiveMap {
         for part in rest {
             self.insert_tile(whole.part(&self.grid, part));
         }
-        self.uncount(whole.tile.span.start, whole.len, whole.weight());
+        self.uncount(whole.tile.span.start, (whole.len, whole.external_len()), whole.weight());
         if is_split { whole.part(&self.grid, inside) } else { whole }
     }
 
@@ -405,7 +435,7 @@ impl LiveMap {
             for rest in [0..bytes.start, bytes.end..u64::MAX] {
                 whole.clip(&rest).into_iter().for_each(|rest| self.insert(rest));
             }
-            self.uncount(whole.start, whole.len, whole.weight());
+            self.uncount(whole.start, (whole.len, whole.external_len()), whole.weight());
         }
         taken
     }
@@ -416,7 +446,9 @@ impl LiveMap {
         let first = first.map(Segment::key).filter(|&first| first <= bytes.end);
         let taken = first.map(|first| self.segments.split_off(first..=bytes.end));
         let taken = taken.unwrap_or_default();
-        taken.iter().for_each(|it| self.uncount(it.start, it.len, it.weight()));
+        taken
+            .iter()
+            .for_each(|it| self.uncount(it.start, (it.len, it.external_len()), it.weight()));
         taken
     }
 
@@ -426,8 +458,9 @@ impl LiveMap {
         (all.segments, all.tiles.all)
     }
 
-    fn uncount(&mut self, start: u64, len: u64, weight: u64) {
+    fn uncount(&mut self, start: u64, (len, external_len): (u64, u64), weight: u64) {
         self.bytes -= len;
+        self.external_bytes -= external_len;
         let number = start / WINDOW_BYTES;
         if weight > 0
             && let Some(window) = self.windows.get_mut(&number)

@@ -402,7 +402,8 @@ fn cost_of(reference: &Reference, series: &SeriesTable) -> Cost {
     };
     Cost {
         memory_bytes: series.get(reference.series).map_or(0, part) as u64,
-        data_bytes: reference.len,
+        data_bytes: reference.charged_bytes(),
         flash_bytes: series.flash_bytes(reference.series, reference.len),
+        external_bytes: 0,
     }
 }

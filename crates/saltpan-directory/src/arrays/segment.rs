@@ -53,6 +53,11 @@ impl Segment {
         })
     }
 
+    /// How many of its bytes are in an archive's files: all or none.
+    pub fn external_len(&self) -> u64 {
+        if self.series.is_external() { self.len } else { 0 }
+    }
+
     pub fn piece(&self) -> Piece {
         let source = Source::Series { id: self.series, offset: self.offset };
         Piece { bytes: self.bytes(), source }

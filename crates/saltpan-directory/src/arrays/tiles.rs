@@ -99,6 +99,11 @@ impl TileSegment {
         Self::of_members(grid, part, &members, self.born, self.written)
     }
 
+    /// As for a [`Segment`]. No mosaic has an external member.
+    pub fn external_len(&self) -> u64 {
+        if self.tile.source.is_external() { self.len } else { 0 }
+    }
+
     /// How many tiles it stands for.
     pub fn count(&self) -> usize {
         self.mosaic.as_ref().map_or(1, |it| it.count)

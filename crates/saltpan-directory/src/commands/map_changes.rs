@@ -119,7 +119,7 @@ impl Directory {
         {
             let reference = Reference::tile(grid, &tile);
             budget.spend(SERIES_STEPS + 2 * self.series.steps_to_count(&reference))?;
-            added_bytes += reference.len;
+            added_bytes += reference.charged_bytes();
         }
         target.map.charge_for(&write.pieces, true, budget)?;
         let owner = target.access.owner;

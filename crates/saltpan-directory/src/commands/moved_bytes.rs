@@ -52,12 +52,12 @@ impl Directory {
             }
             let cutter = whole(source);
             let replaced_bytes = if source.spec.bytes() == target.spec.bytes() {
-                target.stored_bytes()
+                target.charged_bytes()
             } else {
                 // Too many entries to count must not refuse it. The target's owner then needs more room.
-                target.map.live.under(&cutter, &counting).bytes
+                target.map.live.under(&cutter, &counting).charged_bytes()
             };
-            let growth_bytes = i128::from(source.stored_bytes()) - i128::from(replaced_bytes);
+            let growth_bytes = i128::from(source.charged_bytes()) - i128::from(replaced_bytes);
             let MovedBytes { source: id, target } = moved;
             lent.push((
                 Staging { id, target, appends: false, growth_bytes, is_lent: true },

@@ -121,6 +121,7 @@ impl Directory {
     fn may_overlay(&self, txns: &[TxnId], array: &Array, budget: &StepBudget) -> bool {
         let is_waiting = |&txn| self.outcomes.state(txn) == TxnState::Undecided;
         array.overlay.live.entries() < MAX_OVERLAY_ENTRIES
+            && array.external_bytes() == 0
             && !self.series.health().unreadable.contains_key(&array.id)
             && (txns.len() > 1 || self.has_other_writers(txns, array, budget))
             && !(array.is_half_merged() && self.shares().has_room_to_merge(array.access.owner))

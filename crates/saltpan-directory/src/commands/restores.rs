@@ -105,7 +105,7 @@ impl Directory {
             let Some(array) = self.arrays.get(id).filter(|_| plan.tree.is_visible(id)) else {
                 continue;
             };
-            let (owner, bytes) = (array.access.owner, array.stored_bytes());
+            let (owner, bytes) = (array.access.owner, array.charged_bytes());
             let exchange = exchanges.entry(owner).or_default();
             exchange.restored_bytes += bytes;
             if sources.insert(source) {
@@ -120,7 +120,7 @@ impl Directory {
                 self.arrays.get(visit.id).filter(|it| !self.overdrawn.contains_key(&it.id));
             if let Some(array) = replaced {
                 let exchange = exchanges.entry(array.access.owner);
-                exchange.and_modify(|it| it.replaced_bytes += array.stored_bytes());
+                exchange.and_modify(|it| it.replaced_bytes += array.charged_bytes());
             }
         }
         let mut growing = exchanges.iter().filter(|(_, it)| it.restored_bytes > it.replaced_bytes);

@@ -151,7 +151,8 @@ impl Directory {
             }
             let info = named.array_info(true);
             let written_bytes = old.map_or(info.written_bytes, |it| it.stored_bytes);
-            part.arrays.push(ArrayInfo { written_bytes, ..info });
+            let external_bytes = old.map_or(info.external_bytes, |it| it.external_bytes);
+            part.arrays.push(ArrayInfo { written_bytes, external_bytes, ..info });
         }
         Ok(part)
     }

@@ -17,6 +17,7 @@ use crate::commands::overlays::{entries_on_top, holes_on_top};
 use crate::footprint::{weight_of, weight_of_array};
 use crate::outcomes::{Attempt, TxnState};
 use crate::rules::protection::NewSeries;
+use crate::series::Reference;
 use crate::series::malformed;
 
 /// Each keeps an old version of every array that changes, until shortly after its end.
@@ -212,14 +213,15 @@ impl Directory {
         let (mut added_bytes, mut replaced_bytes, mut counted_steps) = (0, 0, 0);
         let pieces = staged.pieces.iter().filter(|piece| piece.source != Source::Hole);
         for tile in pieces.map(|it| grid.tile_of_run(it)).chain(staged.tiles.iter().cloned()) {
-            added_bytes += i128::from(grid.len(&tile));
+            added_bytes += i128::from(Reference::tile(grid, &tile).charged_bytes());
             if !appends {
-                let staged_bytes = above.map_or(0, |above| above.under(&tile, budget).bytes);
-                added_bytes -= i128::from(staged_bytes);
+                let earlier = above.map(|above| above.under(&tile, budget)).unwrap_or_default();
+                added_bytes -= i128::from(earlier.charged_bytes());
                 // Too few, if an earlier part covered a hole here. Then the batch is charged more.
                 // Likewise if it covers too many entries to count, which must not refuse it.
                 let counting = StepBudget::of_steps(COUNTING_STEPS.saturating_sub(counted_steps));
-                replaced_bytes += below.under(&tile, &counting).bytes.saturating_sub(staged_bytes);
+                replaced_bytes +=
+                    below.under(&tile, &counting).charged_bytes().saturating_sub(earlier.bytes);
                 counted_steps += counting.used();
             }
         }

@@ -209,7 +209,18 @@ impl Directory {
             self.arrays.tree.insert(id, &name, true);
         }
         self.arrays.tree.group_mut(id).into_iter().for_each(|it| it.is_unsettled = unsettled);
-        self.put_back(id, ArrayInfo { id, spec, access, written_bytes: 0, modified_s, position });
+        self.put_back(
+            id,
+            ArrayInfo {
+                id,
+                spec,
+                access,
+                written_bytes: 0,
+                modified_s,
+                position,
+                external_bytes: 0,
+            },
+        );
     }
 
     /// Gives a node the name, place, metadata and permissions of `old`, whose group has been put back.

@@ -311,6 +311,14 @@ fn open(arrays: &Arrays, array: &Array, epoch: Epoch, intent: &Intent) -> Result
     };
     let (id, access) = (array.id, array.access);
     let last_change = last_change_of_bytes(array);
-    let array = ArrayInfo { id, spec, access, written_bytes: 0, modified_s: 0, position: 0 };
+    let array = ArrayInfo {
+        id,
+        spec,
+        access,
+        written_bytes: 0,
+        modified_s: 0,
+        position: 0,
+        external_bytes: 0,
+    };
     Ok(Opened { array, selection, shape, last_change })
 }

@@ -147,7 +147,8 @@ impl Named<'_> {
         let (name, dims) = (self.visit.name, metadata.dims.as_deref().map(Into::into));
         let spec = ArraySpec { name, attrs, dims, storage, ..spec.clone() };
         let (written_bytes, position) = (self.record.stored_bytes(), self.visit.node.position);
-        ArrayInfo { id, spec, access, written_bytes, modified_s, position }
+        let external_bytes = self.record.external_bytes();
+        ArrayInfo { id, spec, access, written_bytes, modified_s, position, external_bytes }
     }
 
     pub fn group_info(self, with_attrs: bool) -> GroupInfo {

@@ -557,6 +557,7 @@ impl Shares<'_> {
                 quota_bytes: self.quota(uid),
                 directory_bytes: total.memory_bytes,
                 at_limit: self.limits_reached(uid),
+                external_bytes: total.external_bytes,
             }
         };
         uids.into_iter().map(|uid| (uid, status(uid))).collect()
@@ -731,8 +732,8 @@ fn growth_bytes(array: &Array, mut writes: Vec<&ArrayWrite>, budget: &StepBudget
     let runs = runs.map(|piece| (piece.source, length(&piece.bytes)));
     let tiles = writes.iter().flat_map(|write| &write.tiles);
     let all = runs.chain(tiles.map(|tile| (tile.source, live.grid().len(tile))));
-    let stored = all.filter(|&(source, _)| source != Source::Hole);
+    let stored = all.filter(|&(source, _)| source != Source::Hole && !source.is_external());
     let added: i128 = stored.map(|(_, len)| i128::from(len)).sum();
     writes.retain(|write| write.appended_rows.is_none());
-    added - i128::from(under_writes(live, &writes, budget).bytes)
+    added - i128::from(under_writes(live, &writes, budget).charged_bytes())
 }

@@ -52,9 +52,10 @@ pub(crate) fn under_writes(live: &LiveMap, writes: &[&ArrayWrite], budget: &Step
     let mut all = Under::default();
     if budget.try_spend(steps_to_outline(live.grid(), tiles.len())) {
         for part in outline(live.grid(), runs, tiles).iter().take_while(|_| budget.try_spend(1)) {
-            let Under { bytes, covered, cut } = live.under(part, budget);
+            let Under { bytes, external_bytes, covered, cut } = live.under(part, budget);
             all = Under {
                 bytes: all.bytes + bytes,
+                external_bytes: all.external_bytes + external_bytes,
                 covered: all.covered + covered,
                 cut: all.cut + cut,
             };

@@ -86,7 +86,8 @@ impl Record {
     /// Looks again at the extents at these offsets, whose counts have changed.
     pub(super) fn review_waste(&mut self, offsets: &Range<u64>, now: Version) {
         let Self { series, kept, wasteful, .. } = self;
-        if kept.is_uniform(series) {
+        // What is overwritten of an external extent wastes no flash.
+        if kept.is_uniform(series) || series.id.is_external() {
             return wasteful.clear();
         }
         for number in series.numbers_of(offsets) {
@@ -120,7 +121,11 @@ impl Record {
     pub(super) fn slack_bytes(&self) -> u64 {
         let bytes = self.plain_bytes.saturating_sub(self.live_bytes);
         let is_movable = self.live_bytes > 0 && self.live_bytes == self.kept.total();
-        if is_movable && bytes > MIN_WASTE_BYTES { bytes } else { 0 }
+        if is_movable && bytes > MIN_WASTE_BYTES && !self.series.id.is_external() {
+            bytes
+        } else {
+            0
+        }
     }
 
     /// Compaction keeps a series about half full, so only the dead bytes beyond that count.
@@ -128,7 +133,7 @@ impl Record {
         let kept_bytes = self.kept.total();
         let bytes = self.plain_bytes.saturating_sub(2 * kept_bytes);
         match kept_bytes {
-            0 => DeadBytes::default(),
+            _ if kept_bytes == 0 || self.series.id.is_external() => DeadBytes::default(),
             _ if kept_bytes == self.live_bytes => DeadBytes { immovable: 0, movable: bytes },
             _ => DeadBytes { immovable: bytes, movable: 0 },
         }

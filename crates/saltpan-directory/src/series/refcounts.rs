@@ -33,6 +33,11 @@ impl<'a> Reference<'a> {
         Self { series, len, tile: (len != length(&offsets)).then_some((grid, tile)), offsets }
     }
 
+    /// Bytes in an archive's files count against no quota.
+    pub fn charged_bytes(&self) -> u64 {
+        if self.series.is_external() { 0 } else { self.len }
+    }
+
     /// Its bytes in each extent, by number.
     pub(super) fn by_extent(&self, series: &Series) -> impl Iterator<Item = (u32, u64)> {
         let rank = self.tile.map(|(grid, tile)| grid.rank_in_source(tile));

@@ -2,7 +2,8 @@
 //!
 //! They spare the network. A writer keeps the data shards of its stripes beside the one that it holds,
 //! until that goes. A reader keeps those that it [reads again and again](super::rereads), until it
-//! stops. The directory knows nothing of them, and they protect nothing. All go when flash is needed,
+//! stops. The [staged chunks](crate::external) of archives are kept here too.
+//! The directory knows nothing of them, and they protect nothing. All go when flash is needed,
 //! or when the node restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,6 +25,7 @@ use crate::config::Config;
 const INSERT_BELOW_PERCENT: u64 = 60;
 /// Between the two levels nothing changes, so no entry is evicted as soon as it is made.
 const EVICT_ABOVE_PERCENT: u64 = 70;
+const LEAST_STAGED_IDLE: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub(crate) struct ShardCache {
@@ -35,6 +37,7 @@ pub(crate) struct ShardCache {
     /// Of the entries that are kept [`Keep::WhileRead`].
     reread_bytes: Counter,
     most_reread_bytes: u64,
+    staged_bytes: Counter,
 }
 
 struct Entry {
@@ -50,6 +53,8 @@ pub(crate) enum Keep {
     Beside(ShardKey),
     /// Until it has not been read for this long.
     WhileRead(Duration),
+    /// It is a piece of an archive's decoded chunk, and stays until its room is needed.
+    Staged,
 }
 
 impl ShardCache {
@@ -62,6 +67,7 @@ impl ShardCache {
             entries: Arc::default(),
             bytes: metrics.counter("shard_cache_bytes"),
             reread_bytes: metrics.counter("flash_cache_bytes"),
+            staged_bytes: metrics.counter("staged_bytes"),
             most_reread_bytes: config.flash_cache_bytes,
         }
     }
@@ -86,7 +92,7 @@ impl ShardCache {
 
     /// A full cache keeps what it has: on a cyclic sweep, a fixed part is the best there is.
     pub fn has_room(&self, keep: Keep, bytes: u64) -> bool {
-        let is_within_bound = matches!(keep, Keep::Beside(_))
+        let is_within_bound = matches!(keep, Keep::Beside(_) | Keep::Staged)
             || self.reread_bytes.get() + bytes <= self.most_reread_bytes;
         is_within_bound && !self.exceeds(INSERT_BELOW_PERCENT, bytes)
     }
@@ -122,6 +128,35 @@ impl ShardCache {
             drop(done);
         });
         written
+    }
+
+    /// [Inserts](Self::insert) the pieces of a chunk, if need be in place of staged ones that are idle.
+    ///
+    /// One time to count as idle would make every sweep that takes longer evict what it needs next. So
+    /// each piece has its own, from ten minutes to a day, by its name.
+    pub fn stage(&self, host: &Host, pieces: Vec<(ShardName, Bytes)>) -> oneshot::Receiver<()> {
+        let mut wanted_bytes: u64 = pieces.iter().map(|(_, piece)| piece.len() as u64).sum();
+        if let Some(&(first, _)) =
+            pieces.first().filter(|_| !self.has_room(Keep::Staged, wanted_bytes))
+        {
+            let (mut entries, now) = (self.entries.lock(), host.now());
+            // Names are random, so those that follow are a fair sample.
+            let sample =
+                entries.range(first..).chain(entries.range(..first)).take(16 + pieces.len());
+            let idle = sample.filter(|(name, entry)| {
+                let patience = LEAST_STAGED_IDLE * (1 << (name.extent.0 >> 8 & 7));
+                entry.keep == Keep::Staged && now > entry.used_at + patience
+            });
+            for name in Vec::from_iter(idle.map(|(&name, _)| name)) {
+                if wanted_bytes > 0
+                    && let Some(entry) = entries.remove(&name)
+                {
+                    wanted_bytes = wanted_bytes.saturating_sub(entry.bytes);
+                    self.delete((name, entry));
+                }
+            }
+        }
+        self.insert(host, Keep::Staged, pieces)
     }
 
     /// Removes what is kept beside this shard.
@@ -184,7 +219,8 @@ impl ShardCache {
     /// Those in which an entry's bytes count.
     fn counters(&self, keep: Keep) -> impl Iterator<Item = &Counter> {
         let reread = matches!(keep, Keep::WhileRead(_)).then_some(&self.reread_bytes);
-        std::iter::once(&self.bytes).chain(reread)
+        let staged = (keep == Keep::Staged).then_some(&self.staged_bytes);
+        std::iter::once(&self.bytes).chain(reread).chain(staged)
     }
 
     fn exceeds(&self, percent: u64, more_bytes: u64) -> bool {

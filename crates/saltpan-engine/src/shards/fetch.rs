@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use saltpan_proto::BLOCK_BYTES;
+use saltpan_proto::external::SourceFault;
 use saltpan_proto::share::Payer;
 use saltpan_runtime::Buffer;
 use tokio::time::Instant;
@@ -24,6 +25,8 @@ pub(crate) enum FetchError {
     /// The directory agrees that these offsets of the extent are on no live node.
     Lost(Range<u64>),
     Unavailable(String),
+    /// The extent is external, and one of its files cannot be read.
+    Source(SourceFault),
 }
 
 impl FetchError {
@@ -50,6 +53,9 @@ pub(crate) async fn fetch_for(
     bytes: Range<u64>,
     route: &Route<'_>,
 ) -> Result<Encoded, FetchError> {
+    if location.id().series().is_external() {
+        return crate::external::read(patience, node, location, bytes).await;
+    }
     let mut retry = Retry::new(bytes.clone(), patience);
     loop {
         let extent = location.extent();
@@ -80,6 +86,24 @@ pub(crate) async fn fetch_into(
         let reader = Reader { node, location, extent: &extent, route };
         match reader.read_into(bytes.clone(), out).await {
             Ok(()) => return Ok(None),
+            Err(_) => retry.after_failure(&reader).await?,
+        }
+    }
+}
+
+/// All of a small extent as it is stored, for a reader of the `bytes` that it stands for.
+pub(crate) async fn fetch_stored(
+    patience: Duration,
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+) -> Result<Bytes, FetchError> {
+    let (route, mut retry) = (&Route::direct(Urgency::Demand), Retry::new(bytes, patience));
+    loop {
+        let extent = location.extent();
+        let reader = Reader { node, location, extent: &extent, route };
+        match read_whole(&reader).await {
+            Ok(stored) => return Ok(stored),
             Err(_) => retry.after_failure(&reader).await?,
         }
     }

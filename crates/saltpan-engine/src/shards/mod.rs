@@ -41,7 +41,7 @@ pub(crate) use compressor::Compressor;
 pub(crate) use discards::Discards;
 pub use encoded::Encoded;
 pub(crate) use extent_buffer::{ExtentBuffer, Limits};
-pub(crate) use fetch::{FetchError, fetch, fetch_for, fetch_into, fetch_whole};
+pub(crate) use fetch::{FetchError, fetch, fetch_for, fetch_into, fetch_stored, fetch_whole};
 pub(crate) use holder::PeerHandler;
 pub(crate) use location::Location;
 pub use peer::Urgency;

@@ -144,7 +144,9 @@ impl Peer {
 
     /// Commits or stages the record of a transaction with these `ranges`. `None` if it must be sent alone.
     pub async fn commit(mut self, commit: &Commit, ranges: &[Opened]) -> Option<Committed> {
-        if !self.is_among_many() || weight_of(commit) > MAX_JOINT_ENTRIES / 4 {
+        // A mosaic cannot tell external bytes from others.
+        let is_external = commit.series.iter().any(|series| series.id.is_external());
+        if !self.is_among_many() || weight_of(commit) > MAX_JOINT_ENTRIES / 4 || is_external {
             return None;
         }
         let mut tiles = Vec::new();

@@ -31,6 +31,8 @@ pub(super) async fn locate(
         }
         let plan = txn.plan(range, next..len.min(next + STEP_BYTES)).await?;
         let mut add = |location: &Location, bytes| {
+            // The holders of an external extent have only its table.
+            let bytes = if location.id().series().is_external() { 0 } else { bytes };
             for (node, bytes) in location.extent().shares(bytes) {
                 *held_bytes.entry(node).or_default() += bytes;
             }

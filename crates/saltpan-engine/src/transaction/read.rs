@@ -345,6 +345,9 @@ fn explain(plan: &Plan, window: &PartRead, error: FetchError) -> Error {
                 if window.part.strided { lost } else { selection.span_of(lost) },
             )
         }
+        FetchError::Source(fault) => {
+            fault.of_array(array, selection.span_of(window.packed.clone()))
+        }
         FetchError::Unavailable(why) => {
             let bytes = selection.span_of(window.packed.clone());
             Error::unavailable(format!("bytes {bytes:?} of array {array:?} cannot be read: {why}"))
@@ -364,6 +367,7 @@ fn explain_tile(plan: &Plan, window: &TileWindow, error: FetchError) -> Error {
     let first = first_within(&window.bytes).unwrap_or_default();
     match error {
         FetchError::Lost(lost) => Error::range_lost(array, first_within(&lost).unwrap_or(first)),
+        FetchError::Source(fault) => fault.of_array(array, first),
         FetchError::Unavailable(why) => {
             Error::unavailable(format!("bytes {first:?} of array {array:?} cannot be read: {why}"))
         }

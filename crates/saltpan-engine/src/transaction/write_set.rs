@@ -16,7 +16,7 @@ use saltpan_proto::{
 use super::compaction::Compaction;
 use super::edge_copier::EdgeCopier;
 use super::islands::Islands;
-use super::open_extent::OpenExtent;
+use super::open_extent::{ExtentIds, OpenExtent};
 use super::outgoing::Outgoing;
 use super::packing::Member;
 use super::streams::{Stream, Streams};
@@ -94,6 +94,7 @@ pub(super) struct WriteSet {
     pub islands: Mutex<Islands>,
     /// Some of its zeros stand for bytes that only its program has.
     has_forgotten: AtomicBool,
+    pub external_ids: ExtentIds,
 }
 
 impl WriteSet {
@@ -112,6 +113,7 @@ impl WriteSet {
             compaction: Mutex::default(),
             islands: Islands::new(opened).into(),
             has_forgotten: false.into(),
+            external_ids: ExtentIds::default(),
         }
     }
 
@@ -332,6 +334,11 @@ impl WriteSet {
         self.written.lock().insert(offset..offset + len, written.clone());
         self.taken_bytes.fetch_add(len, Ordering::Relaxed);
         written
+    }
+
+    /// The `packed` offsets are now all of an extent that is placed already.
+    pub fn map_whole(&self, packed: Range<u64>, extent: Arc<OpenExtent>) {
+        self.note_taken(packed.start, extent, 0..packed.end - packed.start);
     }
 
     /// How much more is likely to come, starting with `next`. Sizing the last extent to this sends

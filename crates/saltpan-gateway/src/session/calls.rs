@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::state::Session;
 use super::tickets::TICKET_BYTES;
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
-use super::{beginning, pinning, reading, writing};
+use super::{beginning, external, pinning, reading, writing};
 use crate::admission::Term;
 use crate::governor::ClaimRequest;
 
@@ -77,6 +77,10 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
         Call::Scatter { range, packed, slot, leisure } => {
             writing::scatter(shared, range, packed, slot, leisure)
         }
+        Call::StoreExternal { range, start, table, sample } => {
+            external::store(&shared, range, start, (*table, sample))
+        }
+        Call::Stage { range, packed, fetches } => external::stage(shared, range, packed, fetches),
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {
             writing::commit(&shared, txn, None, Duration::from_millis(within_ms))

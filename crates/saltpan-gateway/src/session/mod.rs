@@ -10,6 +10,7 @@ mod calls;
 mod credentials;
 mod dispatcher;
 pub(crate) mod ending;
+mod external;
 pub(crate) mod inheritance;
 mod mapped;
 mod merging;

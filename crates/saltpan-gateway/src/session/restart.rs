@@ -148,6 +148,7 @@ impl Restart {
         let stored = match call {
             Call::Store { range, .. } | Call::Scatter { range, .. } => Some(*range),
             Call::Clear { .. }
+            | Call::StoreExternal { .. }
             | Call::Commit { .. }
             | Call::CommitRevised { .. }
             | Call::Catalog { .. }

@@ -76,7 +76,7 @@ impl OpenTxn {
     }
 
     /// Charges for what a range holds now, and `more_runs`. With no `term`, that cannot fail.
-    fn recharge(&self, range: usize, more_runs: u64, term: Option<Term>) -> Result<()> {
+    pub fn recharge(&self, range: usize, more_runs: u64, term: Option<Term>) -> Result<()> {
         let (runs, extents) = (self.engine.written_runs(range) + more_runs, self.engine.extents());
         let mut memory = self.memory.lock();
         let weight = |runs, extents| runs * RUN_BYTES + extents * EXTENT_BYTES;

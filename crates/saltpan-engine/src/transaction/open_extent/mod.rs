@@ -3,6 +3,7 @@
 //! It stays whole in memory until all its holders have synced it. So a holder that fails is simply
 //! replaced, and no holder ever has part of a shard.
 
+mod external;
 mod filling;
 mod held;
 mod placing;

@@ -1,0 +1,212 @@
+//! An archive that is a folder. Every call here blocks.
+//!
+//! The operator's own path to it may have links. Below it none is followed: each part of a path is opened
+//! from the one before, so nothing that a user renames meanwhile can lead out of the folder.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::ops::Range;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
+use rustix::io::Errno;
+use saltpan_proto::external::{Fingerprint, SourceFault, SourceFile};
+use saltpan_proto::{Error, Result, User};
+
+use crate::permission::{READ, SEARCH, allows};
+
+const FOLDER: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+
+pub(crate) struct Folder {
+    name: String,
+    root: PathBuf,
+}
+
+/// Why a file was not opened.
+enum Refusal {
+    /// It, or a folder on the way, is not what was indexed.
+    Changed,
+    /// The user may not read it.
+    Denied,
+    System(Errno),
+}
+
+impl From<Errno> for Refusal {
+    fn from(errno: Errno) -> Self {
+        if matches!(errno, Errno::LOOP | Errno::NOTDIR) {
+            Self::Changed
+        } else {
+            Self::System(errno)
+        }
+    }
+}
+
+impl fmt::Display for Folder {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "{:?} at {}", self.name, self.root.display())
+    }
+}
+
+impl Folder {
+    pub fn new(name: String, root: PathBuf) -> Self {
+        Self { name, root }
+    }
+
+    /// Whether a path starts as the operator wrote this folder's. It does not block.
+    pub fn seems_to_have(&self, path: &Path) -> bool {
+        path.starts_with(&self.root)
+    }
+
+    /// Where a file of a stored table is. It does not block.
+    pub fn path_of(&self, file: &SourceFile) -> PathBuf {
+        self.root.join(&file.path)
+    }
+
+    /// Checks and renames those of the `files` that lie here and have no archive yet.
+    pub fn admit(&self, user: &User, mut files: Vec<SourceFile>) -> Result<Vec<SourceFile>> {
+        let Ok(real) = fs::canonicalize(&self.root) else { return Ok(files) };
+        // Thousands of a Zarr array's files are in one folder.
+        let (mut root, mut last) = (None, None::<(String, OwnedFd)>);
+        for file in files.iter_mut().filter(|file| file.archive.is_empty()) {
+            let inside = Path::new(&file.path).strip_prefix(&real).ok().and_then(Path::to_str);
+            let Some(inside) = inside.map(String::from) else { continue };
+            let (parent, name) = inside.rsplit_once('/').unwrap_or(("", &inside));
+            let mut check = || {
+                let (root, inode) = match &root {
+                    Some(known) => known,
+                    None => root.insert(open_for(user, &real)?),
+                };
+                let folder = match last.take_if(|(path, _)| path == parent) {
+                    Some((_, folder)) => folder,
+                    None => descend(root, parent, Some(user))?,
+                };
+                open_file(&last.insert((parent.into(), folder)).1, name, file, Some(user))?;
+                Ok(*inode)
+            };
+            file.archive_inode = check().map_err(|why| self.not_admitted(user, &file.path, why))?;
+            (file.archive, file.path) = (self.name.clone(), inside);
+        }
+        Ok(files)
+    }
+
+    fn not_admitted(&self, user: &User, path: &str, why: Refusal) -> Error {
+        match why {
+            Refusal::Denied => {
+                Error::permission_denied(format!("user {} may not read {path:?}", user.uid))
+            }
+            Refusal::System(Errno::ACCESS | Errno::PERM) => Error::permission_denied(format!(
+                "the user who runs the node may not read {path:?}; let them, or import it without \
+                 `--in-place`"
+            )),
+            Refusal::Changed | Refusal::System(Errno::NOENT) => Error::bad_value(format!(
+                "{path:?} changed while it was indexed, or is no plain file; import it again once it is whole"
+            )),
+            Refusal::System(errno) => Error::unavailable(format!(
+                "{path:?}, in archive {self}, cannot be opened: {errno}"
+            )),
+        }
+    }
+
+    /// Some bytes of a file that has its fingerprint both before and after they are read.
+    pub fn read(&self, file: &SourceFile, bytes: Range<u64>) -> Result<Vec<u8>, SourceFault> {
+        let path = self.path_of(file);
+        let unavailable = |why: &dyn fmt::Display| {
+            SourceFault::Unavailable(format!("{path:?}, in archive {:?}: {why}", self.name))
+        };
+        let root = rustix::fs::open(&self.root, FOLDER, Mode::empty());
+        let root = root.map_err(|it| unavailable(&format!("its folder cannot be opened: {it}")))?;
+        let is_same_root = || stat(&root, "").is_ok_and(|it| it.stx_ino == file.archive_inode);
+        read_under(&root, file, bytes).map_err(|why| match why {
+            Refusal::Changed | Refusal::Denied => SourceFault::Changed(format!(
+                "{path:?} has changed since it was imported in place; import it again"
+            )),
+            Refusal::System(Errno::NOENT) if is_same_root() => {
+                SourceFault::Lost(format!("{path:?}, which was imported in place, is gone"))
+            }
+            Refusal::System(Errno::NOENT) => {
+                unavailable(&"another folder is in the archive's place; is it mounted?")
+            }
+            Refusal::System(errno) => unavailable(&errno),
+        })
+    }
+}
+
+fn read_under(root: &OwnedFd, file: &SourceFile, bytes: Range<u64>) -> Result<Vec<u8>, Refusal> {
+    let (parent, name) = file.path.rsplit_once('/').unwrap_or(("", &file.path));
+    let opened = open_file(&descend(root, parent, None)?, name, file, None)?;
+    let mut stored = vec![0; (bytes.end - bytes.start) as usize];
+    // The page cache would count against the node's memory, and the decoded chunk is what is kept.
+    let _ = rustix::fs::fadvise(&opened, 0, None, Advice::Random);
+    let read = opened.read_exact_at(&mut stored, bytes.start);
+    let len = (stored.len() as u64).try_into().ok();
+    let _ = rustix::fs::fadvise(&opened, bytes.start, len, Advice::DontNeed);
+    check_unchanged(&stat(&opened, "")?, file)?;
+    read.map_err(|error| Refusal::System(Errno::from_io_error(&error).unwrap_or(Errno::IO)))?;
+    Ok(stored)
+}
+
+/// A folder whose path has no link, if `user` may search it and all above it, and its inode.
+fn open_for(user: &User, real: &Path) -> Result<(OwnedFd, u64), Refusal> {
+    let top = rustix::fs::open("/", FOLDER, Mode::empty())?;
+    let path = real.to_str().ok_or(Errno::ILSEQ)?.trim_start_matches('/');
+    let folder = descend(&top, path, Some(user))?;
+    let inode = stat(&folder, "")?.stx_ino;
+    Ok((folder, inode))
+}
+
+/// The folder at `path` under another. A `user` must be allowed to search each on the way.
+fn descend(from: &OwnedFd, path: &str, user: Option<&User>) -> Result<OwnedFd, Refusal> {
+    let mut folder = rustix::io::fcntl_dupfd_cloexec(from, 0)?;
+    for name in path.split('/').filter(|_| !path.is_empty()) {
+        check_allowed(&folder, user, SEARCH)?;
+        let flags = FOLDER | OFlags::NOFOLLOW;
+        folder = rustix::fs::openat(&folder, plain(name)?, flags, Mode::empty())?;
+    }
+    check_allowed(&folder, user, SEARCH).map(|()| folder)
+}
+
+fn open_file(
+    folder: &OwnedFd,
+    name: &str,
+    file: &SourceFile,
+    user: Option<&User>,
+) -> Result<File, Refusal> {
+    // To open a device or a FIFO may itself have an effect, so it is looked at first.
+    check_unchanged(&stat(folder, plain(name)?)?, file)?;
+    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;
+    let opened = rustix::fs::openat(folder, name, OFlags::RDONLY | flags, Mode::empty())?;
+    check_allowed(&opened, user, READ)?;
+    check_unchanged(&stat(&opened, "")?, file)?;
+    Ok(opened.into())
+}
+
+fn plain(name: &str) -> Result<&str, Refusal> {
+    if matches!(name, "" | "." | "..") { Err(Refusal::Changed) } else { Ok(name) }
+}
+
+fn check_allowed(opened: &OwnedFd, user: Option<&User>, wanted: u16) -> Result<(), Refusal> {
+    match user {
+        Some(user) if !allows(opened.as_fd(), &stat(opened, "")?, user, wanted)? => {
+            Err(Refusal::Denied)
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_unchanged(now: &Statx, file: &SourceFile) -> Result<(), Refusal> {
+    let ns = |time: StatxTimestamp| {
+        time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec.into())
+    };
+    let (mtime_ns, ctime_ns) = (ns(now.stx_mtime), ns(now.stx_ctime));
+    let found = Fingerprint::Stat { inode: now.stx_ino, size: now.stx_size, mtime_ns, ctime_ns };
+    let is_plain = FileType::from_raw_mode(now.stx_mode.into()) == FileType::RegularFile;
+    if is_plain && found == file.fingerprint { Ok(()) } else { Err(Refusal::Changed) }
+}
+
+/// Asks a network file system's server, and not its client's cache.
+fn stat(at: impl AsFd, name: &str) -> Result<Statx, Errno> {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
+    rustix::fs::statx(at, name, flags, StatxFlags::BASIC_STATS)
+}

@@ -1,0 +1,79 @@
+//! No bytes make a decoder panic, or give more than a chunk's size. The tests of the Python package
+//! compare what they decode with the formats' own libraries.
+
+use std::io::Write;
+
+use flate2::Compression;
+use flate2::write::{GzEncoder, ZlibEncoder};
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use ruzstd::encoding::{CompressionLevel, compress_to_vec};
+use saltpan_archive::codecs::decode;
+use saltpan_proto::external::Codec;
+
+fn compressed(codec: Codec, plain: &[u8]) -> Vec<u8> {
+    let mut out = Vec::new();
+    let written = match codec {
+        Codec::Zlib => ZlibEncoder::new(&mut out, Compression::fast()).write_all(plain),
+        Codec::Gzip => GzEncoder::new(&mut out, Compression::fast()).write_all(plain),
+        _ => return compress_to_vec(plain, CompressionLevel::Fastest),
+    };
+    written.expect("a vector takes any bytes");
+    out
+}
+
+const COMPRESSORS: [Codec; 3] = [Codec::Zlib, Codec::Gzip, Codec::Zstd];
+
+#[test]
+fn a_stream_of_another_size_than_its_chunk_is_refused() {
+    for codec in COMPRESSORS {
+        let stream = compressed(codec, &vec![7; 1 << 20]);
+        assert_eq!(decode(stream.clone(), &[codec], 1 << 20), Ok(vec![7; 1 << 20]));
+        for len in [100, (1 << 20) - 1, (1 << 20) + 1] {
+            assert!(decode(stream.clone(), &[codec], len).is_err(), "{codec:?}");
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2000))]
+
+    #[test]
+    fn a_damaged_stream_with_a_checksum_never_gives_other_values(
+        plain in prop::collection::vec(0..4u8, 1..2000),
+        codec in select(&COMPRESSORS[..]),
+        (place, flip, is_cut) in any::<(Index, u8, bool)>(),
+    ) {
+        let mut stream = compressed(codec, &plain);
+        let place = place.index(stream.len());
+        stream[place] ^= flip;
+        stream.truncate(if is_cut { place } else { usize::MAX });
+        prop_assert!(decode(stream, &[codec], plain.len()).ok().is_none_or(|it| it == plain));
+    }
+
+    #[test]
+    fn any_blosc_frame_is_safe(
+        (flags, item_bytes) in (any::<u8>(), 0..20u8),
+        (len, block_bytes) in (1..700u32, 0..800u32),
+        stream in prop::collection::vec(prop_oneof![0..40u8, any::<u8>()], 0..300),
+    ) {
+        let blocks = len.div_ceil(block_bytes.max(1));
+        let starts = (0..blocks).map(|_| 16 + 4 * blocks);
+        let numbers = [len, block_bytes, 0].into_iter().chain(starts).chain([stream.len() as u32]);
+        let mut frame = vec![2, 1, flags & !0x08, item_bytes];
+        frame.extend(numbers.flat_map(u32::to_le_bytes).chain(stream));
+        let decoded = decode(frame, &[Codec::Blosc], len as usize);
+        prop_assert!(decoded.ok().is_none_or(|it| it.len() == len as usize));
+    }
+
+    #[test]
+    fn any_filters_are_safe(
+        bytes in prop::collection::vec(any::<u8>(), 0..100),
+        (a, b) in (any::<u32>(), 0..12u32),
+        picks in prop::collection::vec(0..6usize, 0..4),
+    ) {
+        let all = [Codec::Shuffle(a), Codec::Shuffle(b), Codec::Swap(a), Codec::Swap(b), Codec::Fletcher32, Codec::Crc32c];
+        let (codecs, len) = (Vec::from_iter(picks.iter().map(|&it| all[it])), bytes.len());
+        prop_assert!(decode(bytes, &codecs, len).ok().is_none_or(|it| it.len() == len));
+    }
+}

@@ -1,0 +1,12 @@
+//! Reading external extents, whose bytes are in the files of an archive.
+//!
+//! - `read`: from some bytes of an extent to the parts of chunks that have them.
+//! - `staging`: each chunk is decoded by one node, which keeps it on its flash for the whole pool.
+
+mod memo;
+mod read;
+mod staging;
+pub(crate) mod state;
+
+pub(crate) use read::{check_sample, read, stage};
+pub(crate) use staging::StagingHandler;

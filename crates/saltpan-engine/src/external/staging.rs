@@ -1,0 +1,200 @@
+//! Staged chunks: each is read and decoded by one node, its *home*, which keeps it on flash.
+//!
+//! A chunk's name is a hash of its file, fingerprint, place and codecs. So a staged copy is right or
+//! absent, and the directory need know nothing of it. The home follows from that name and from which
+//! nodes are up. If two readers disagree about it, or it is lost, the chunk is only fetched again.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use ring::digest::{SHA256, digest};
+use saltpan_proto::directory::NodeState;
+use saltpan_proto::external::{SourceFault, StoredChunk, most_chunk_bytes};
+use saltpan_proto::{BLOCK_BYTES, ExtentId, NodeId, ShardName, schema};
+use saltpan_runtime::{Handler, Lane, Message, Service};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::budget::Reservation;
+use crate::calls::{KEEP_TRYING_FOR, SMALL_BYTES};
+use crate::node::Node;
+
+/// A decoded chunk lies on flash in shards of this size.
+pub(super) const PIECE_BYTES: u64 = 4 * BLOCK_BYTES;
+/// A disk that takes longer is passed over, since the file has the same bytes.
+const FLASH_WITHIN: Duration = Duration::from_secs(6);
+/// How long a chunk stays in memory at most, if the flash has not taken it.
+const IN_MEMORY_FOR: Duration = Duration::from_secs(30);
+/// How many other nodes a reader asks, before it reads the file itself.
+const MOST_HOMES: usize = 2;
+
+/// Asks for some bytes of a decoded chunk, all in one piece. With none, it asks only to stage it.
+#[derive(Serialize, Deserialize)]
+struct Request {
+    chunk: StoredChunk,
+    bytes: Range<u64>,
+}
+
+/// Whether the chunk is on flash now. The bytes are in the body.
+type Reply = Result<bool, SourceFault>;
+
+pub(crate) struct StagingHandler(pub Arc<Node>);
+
+impl Handler for StagingHandler {
+    fn handle(self: Arc<Self>, message: Message) -> BoxFuture<'static, Message> {
+        Box::pin(async move {
+            let Ok(request) = message.decode() else { return Message::default() };
+            match serve(&self.0, &request).await {
+                Ok((is_staged, bytes)) => Message::with_body(&Reply::Ok(is_staged), bytes),
+                Err(fault) => Message::new(&Reply::Err(fault)),
+            }
+        })
+    }
+}
+
+/// Some bytes of a decoded chunk. They lie in one piece.
+pub(super) async fn read(
+    node: &Arc<Node>,
+    chunk: StoredChunk,
+    bytes: Range<u64>,
+) -> Result<Bytes, SourceFault> {
+    Ok(ask(node, &Request { chunk, bytes }).await?.1)
+}
+
+/// Stages a chunk, and says whether the flash had room.
+pub(super) async fn keep(node: &Arc<Node>, chunk: StoredChunk) -> Result<bool, SourceFault> {
+    Ok(ask(node, &Request { chunk, bytes: 0..0 }).await?.0)
+}
+
+async fn ask(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), SourceFault> {
+    let (name, len) = (name_of(&request.chunk), request.bytes.end - request.bytes.start);
+    let lane = if (1..=SMALL_BYTES).contains(&len) { Lane::Urgent } else { Lane::Read };
+    let mut failed = Vec::new();
+    while failed.len() < MOST_HOMES
+        && let Some((home, address)) = home_of(node, name, &failed)
+        && home != node.config.node
+    {
+        failed.push(home);
+        let call = node.network.call(&address, lane, Service::Staging, Message::new(request));
+        let Ok(answer) = call.await else {
+            node.roster.note_unreachable(home, node.host.now());
+            continue;
+        };
+        match answer.decode::<Reply>() {
+            Ok(Ok(is_staged)) if answer.body.len() as u64 == len => {
+                return Ok((is_staged, answer.body));
+            }
+            // Only that node may have lost its way to the archive.
+            Ok(Err(SourceFault::Unavailable(_))) => break,
+            Ok(Err(fault)) => return Err(fault),
+            _ => {}
+        }
+    }
+    serve(node, request).await
+}
+
+/// By rendezvous hashing, so a node that leaves or comes moves only its own chunks.
+fn home_of(node: &Node, name: ExtentId, except: &[NodeId]) -> Option<(NodeId, String)> {
+    let (membership, now, mut passed) =
+        (node.roster.membership(), node.host.now(), except.to_vec());
+    loop {
+        let up = membership.members.iter().filter(|(id, member)| {
+            member.state == NodeState::Up && member.is_storage_node() && !passed.contains(id)
+        });
+        let rank = |id: &NodeId| xxh3_64_with_seed(&name.0.to_le_bytes(), id.0.into());
+        let home = up.map(|(&id, _)| id).max_by_key(rank)?;
+        if !node.roster.is_unreachable(home, now) && !node.roster.slow_nodes.contains(home) {
+            return Some((home, node.roster.address(home)?));
+        }
+        passed.push(home);
+    }
+}
+
+/// Users choose what is hashed, and share what is staged, so the hash is a cryptographic one.
+fn name_of(chunk: &StoredChunk) -> ExtentId {
+    let hash = digest(&SHA256, &schema::encode(chunk));
+    ExtentId(hash.as_ref()[..15].iter().fold(0, |name, &byte| name << 8 | u128::from(byte)) << 8)
+}
+
+/// A chunk has at most 256 pieces. No extent is cut into no data shards, so no shard has such a name.
+fn piece_at(name: ExtentId, offset: u64) -> ShardName {
+    ShardName { extent: ExtentId(name.0 | u128::from(offset / PIECE_BYTES)), data: 0, index: 0 }
+}
+
+async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), SourceFault> {
+    let (Request { chunk, bytes }, name) = (request, name_of(&request.chunk));
+    let starts = || (0..chunk.decoded_bytes).step_by(PIECE_BYTES as usize);
+    let is_staged = || starts().all(|start| node.cache.contains(piece_at(name, start)));
+    let (piece, first) = (piece_at(name, bytes.start), bytes.start / PIECE_BYTES * PIECE_BYTES);
+    if bytes.is_empty() && is_staged() {
+        starts().for_each(|start| node.cache.note_read(piece_at(name, start), node.host.now()));
+        return Ok((true, Bytes::new()));
+    } else if !bytes.is_empty() && node.cache.contains(piece) {
+        let read = node.store.read(piece, bytes.start - first..bytes.end - first);
+        if let Ok(Ok(read)) = timeout(FLASH_WITHIN, read).await {
+            node.cache.note_read(piece, node.host.now());
+            node.count("staged_read_bytes", read.len() as u64);
+            return Ok((true, read));
+        }
+    }
+    let late = |_| {
+        let why =
+            format!("{:?}, in archive {:?}: it is too slow", chunk.file.path, chunk.file.archive);
+        SourceFault::Unavailable(why)
+    };
+    let load = node.external.chunks.get(name, load(node, name, chunk));
+    let decoded = timeout(KEEP_TRYING_FOR, load).await.map_err(late)??;
+    let is_staged = is_staged();
+    if is_staged {
+        node.external.chunks.remove(name);
+    }
+    // A slice would keep the whole chunk in memory, outside every budget.
+    let part = decoded.get(bytes.start as usize..bytes.end as usize).unwrap_or_default();
+    Ok((is_staged, Bytes::copy_from_slice(part)))
+}
+
+/// Decodes a chunk, and writes it to flash if there is room.
+async fn load(node: &Arc<Node>, name: ExtentId, chunk: &StoredChunk) -> Result<Bytes, SourceFault> {
+    let (decoded, room) = decode(node, chunk).await?;
+    let piece = |start: usize| {
+        let end = decoded.len().min(start + PIECE_BYTES as usize);
+        (piece_at(name, start as u64), decoded.slice(start..end))
+    };
+    let pieces = (0..decoded.len()).step_by(PIECE_BYTES as usize).map(piece).collect();
+    let _ = timeout(FLASH_WITHIN, node.cache.stage(&node.host, pieces)).await;
+    drop(room);
+    if !node.cache.contains(piece_at(name, 0)) {
+        let later = node.clone();
+        node.host.spawn(async move {
+            sleep(IN_MEMORY_FOR).await;
+            later.external.chunks.remove(name);
+        });
+    }
+    Ok(decoded)
+}
+
+/// Reads a chunk from its file. Also gives the memory that is reserved for it.
+pub(super) async fn decode(
+    node: &Node,
+    chunk: &StoredChunk,
+) -> Result<(Bytes, Reservation), SourceFault> {
+    let unable =
+        |why| SourceFault::Unavailable(format!("{:?} is not read: {why}", chunk.file.path));
+    let archives =
+        node.external.archives.get().ok_or_else(|| unable("the node has no archives"))?;
+    if chunk.decoded_bytes > most_chunk_bytes(node.config.memory_bytes) {
+        return Err(unable("a chunk of it is over an eighth of this node's memory"));
+    }
+    // Each step of decoding has its input and its output.
+    let stored_bytes = chunk.bytes.end - chunk.bytes.start;
+    let in_use_bytes = chunk.decoded_bytes + stored_bytes.max(chunk.decoded_bytes);
+    let room = node.external.decoding.reserve(in_use_bytes).await;
+    let decoded = archives.read(chunk).await?;
+    node.count("archive_read_bytes", stored_bytes);
+    node.count("archive_chunks_read", 1);
+    Ok((decoded, room))
+}

@@ -1,0 +1,115 @@
+//! Pointing a range at chunks of files, and staging those.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use saltpan_proto::external::{
+    ChunkTable, MAX_SAMPLE_BYTES, MAX_TABLE_BYTES, Sample, Staged, most_chunk_bytes,
+};
+use saltpan_proto::{Error, Grid, Reason, Result, schema};
+
+use super::open_extent::OpenExtent;
+use super::plan::Origin;
+use super::{Transaction, forks};
+use crate::external;
+use crate::shards::{FetchError, Protection};
+
+/// One call to stage looks at no more of a range than has so many pieces.
+const MOST_STAGED_PIECES: usize = 1024;
+
+impl Transaction {
+    /// Makes a range's bytes from the packed offset `start` on those of a table's chunks. It is a write
+    /// like any other. If it fails, nothing has changed and the transaction can go on.
+    pub async fn write_external(
+        &self,
+        range: usize,
+        start: u64,
+        mut table: ChunkTable,
+        sample: Option<Sample>,
+    ) -> Result<()> {
+        let node = &self.node;
+        self.outgoing.check_open()?;
+        self.outgoing.check_writable()?;
+        table.check(most_chunk_bytes(node.config.memory_bytes))?;
+        let packed = start..start.saturating_add(table.span_bytes());
+        let range = self.writable(range, &packed)?;
+        let is_inside = |it: &Sample| {
+            let end = it.offset.saturating_add(it.bytes.len() as u64);
+            (1..=MAX_SAMPLE_BYTES).contains(&it.bytes.len()) && end <= table.span_bytes()
+        };
+        if self.job.is_none() || !sample.iter().all(is_inside) {
+            return Err(Error::bad_value(
+                "a table needs a transaction that commits, and a sample inside it",
+            ));
+        } else if schema::encode(&table).len() as u64 > MAX_TABLE_BYTES {
+            return Err(Reason::NotInPlace.error("its table of chunks is too long"));
+        }
+        let archives = node.external.archives.get();
+        let archives = archives.ok_or_else(|| Error::bad_value("this node has no archives"))?;
+        table.files = archives.admit(&self.user, std::mem::take(&mut table.files)).await?;
+        if let Some(sample) = &sample {
+            external::check_sample(node, &table, sample).await?;
+        }
+        let (ids, protection) =
+            (&range.write_set.external_ids, Protection::of(range.opened.array.spec.scratch));
+        let extent = OpenExtent::external(&self.outgoing, ids, protection, &table).await?;
+        self.outgoing.check_open()?;
+        range.write_set.map_whole(packed.clone(), extent);
+        let _ = forks::preserve(self, range, packed).await;
+        Ok(())
+    }
+
+    /// Counts the committed bytes that lie in files, among some of a range's `packed` offsets. If it
+    /// `fetches`, it also has them decoded and kept on flash. Gives the offset that it has got to.
+    pub async fn stage(
+        &self,
+        range: usize,
+        mut packed: Range<u64>,
+        fetches: bool,
+    ) -> Result<(Staged, u64)> {
+        let plan = loop {
+            let most = if packed.end.saturating_sub(packed.start) > 1 {
+                MOST_STAGED_PIECES
+            } else {
+                usize::MAX
+            };
+            match self.plan_within(range, packed.clone(), most).await? {
+                Some(plan) => break plan,
+                None => packed.end = packed.start.midpoint(packed.end),
+            }
+        };
+        let (spec, selection) = (&plan.range.array.spec, &plan.range.selection);
+        let grid = Grid::of(spec);
+        let runs = plan.parts.iter().filter_map(|part| {
+            let Origin::Committed(location) = &part.origin else { return None };
+            let [first, last] =
+                [part.packed.start, part.packed.end - 1].map(|it| plan.extent_offset(part, it));
+            Some((location, first..last + 1, part.packed.end - part.packed.start))
+        });
+        let tiles = plan.tiles.iter().filter_map(|part| {
+            let bytes = part.offset..part.offset + grid.source_len(&part.tile);
+            Some((part.location.as_ref()?, bytes, part.selected_bytes(&grid, selection)))
+        });
+        let parts = runs.chain(tiles).filter(|(location, ..)| location.id().series().is_external());
+        let mut stagings = Vec::new();
+        for (location, bytes, external_bytes) in parts {
+            stagings.push(async move {
+                let all = Staged { external_bytes, staged_bytes: 0 };
+                if !fetches {
+                    return Ok(all);
+                }
+                // The part's span in its extent may have bytes that are not its own.
+                let span = external::stage(&self.node, location, bytes).await?;
+                let left_bytes = span.external_bytes - span.staged_bytes;
+                Ok(Staged { staged_bytes: external_bytes.saturating_sub(left_bytes), ..all })
+            });
+        }
+        let (name, bytes) = (spec.name.clone(), selection.span_of(packed.clone()));
+        let staged = try_join_all(stagings).await.map_err(|error| match error {
+            FetchError::Lost(_) => Error::range_lost(name, bytes),
+            FetchError::Unavailable(why) => Error::unavailable(why),
+            FetchError::Source(fault) => fault.of_array(name, bytes),
+        })?;
+        Ok((staged.into_iter().fold(Staged::default(), |all, it| all + it), packed.end))
+    }
+}

@@ -1,0 +1,52 @@
+//! Calls about bytes that stay in the files of an archive.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use saltpan_proto::Result;
+use saltpan_proto::external::{ChunkTable, Sample};
+use saltpan_proto::local::{RangeRef, Reply};
+
+use super::state::Session;
+use super::work::Work;
+use crate::admission::Term;
+
+pub(super) fn store(
+    session: &Session,
+    at: RangeRef,
+    start: u64,
+    (table, sample): (ChunkTable, Option<Sample>),
+) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let (turn, shared) = (txn.ranges[range].write_order.take_all(), txn.clone());
+    let work = async move {
+        turn.come().await;
+        let written = async {
+            shared.recharge(range, 2, Some(Term::Short))?;
+            shared.engine.write_external(range, start, table, sample).await
+        };
+        let written = written.await;
+        // A failure has changed nothing, and its program is waiting to hear of it.
+        turn.fulfil();
+        shared.recharge(range, 0, None).and(written).map(|()| shared.stored())
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn stage(
+    session: Arc<Session>,
+    at: RangeRef,
+    packed: Range<u64>,
+    fetches: bool,
+) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let asked = txn.clone();
+    let work = async move {
+        // It plans as a load does, and takes as much memory for that.
+        let _turn = session.share.loads.acquire().await;
+        let (staged, until) = asked.engine.stage(range, packed, fetches).await?;
+        Ok(Reply::Staged { staged, until })
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}

@@ -1,0 +1,73 @@
+# Reading files where they lie
+
+## The problem
+
+The 60 TB exist already, as netCDF and Zarr on a parallel file system. An import wanted a second copy of all of it before the first read, and refused what did not fit the flash.
+The pool had to map bytes of an array to chunks of files, with a directory that does not grow with the chunks, and with everything else still right: snapshots, restores, repair,
+drains, collection, quotas and restarts.
+
+## Where the index lives
+
+| Option | For | Against |
+|---|---|---|
+| Chunks as entries of the map | Nothing new to read. | 100 million chunks at 40 bytes or more are 4 GB on each voter. |
+| A hidden array of chunk tables, named in the array's description, and consulted for holes | No change to the directory. | Two things to keep in step through every snapshot, restore, rename and purge. A written hole would show the file again. |
+| A new kind of `Source`, with a record of its own that refers to a series for its table | Explicit. | A reference from a record to a series is new to the reference counts, to collection, to losses and to the holders' verdicts. Every match on `Source` changes. |
+| **An extent whose stored bytes are the table** | An extent already has a length and a smaller stored length, and all that moves shards moves stored bytes. | The few places that take an extent's length for flash must be found. |
+
+The last was built. An external extent is an ordinary one in another encoding: up to 1 GiB of a box in C order, stored as a table of about 1,024 chunks. To decode it is to read the files.
+It is written by an ordinary transaction and read by the ordinary fetch, with one branch. Repair, drains, scrubbing, snapshots, restores, batches and collection have no line about it.
+The others were rejected on paper, and not measured.
+
+Three places did take length for flash: quotas, the choice of wasteful extents to compact, and `locate`.
+
+### How an extent is known to be external
+
+Quotas are counted from the entries of a map, which have only a series' id and an offset. A flag in the series' record would need a lookup for every entry that is cut, and one in the
+entry a new field in every piece, tile and mosaic. So the id says it: its last 40 bits are a mark, as two ids already stand for zeros and the fill value. New ordinary ids avoid the mark.
+A pool of an earlier release with 100,000 series has one with the mark at odds of 1 in 10 million, and reads of it would then fail, not give other bytes. The 56 random bits that are left make
+two of 100,000 external series alike at about the same odds, and the directory refuses a second while the first is listed.
+
+External tiles are never joined into mosaics, and an array that has external bytes takes no overlay. Both would hide from the count which bytes are external.
+
+## Staging
+
+| Unit | Against |
+|---|---|
+| Blocks of the array | A block of a variable with chunks of (365, 10, 10) needs thousands of chunks, and its neighbours the same ones again. To decode each once, a whole year would have to be in memory. |
+| **Decoded chunks** | A block is put together from several reads. |
+
+What a chunk gives of a run of the array in C order is one run of the chunk, but for its padding. So reading staged chunks by range fetches next to nothing that is not wanted, whatever their shape.
+
+A chunk's name is a SHA-256 of its file, fingerprint, place and codecs, and its home is chosen from that by rendezvous hashing. A copy is right or absent, so there is no log entry and
+nothing to invalidate. Staging at the first reader would spare the network on later sweeps by the same rank, but every other node would decode the chunk again.
+
+The pieces go into the shard cache, which already gives way to saved data and keeps a fixed part when it is full. That alone would let last week's dataset keep the flash for ever.
+One idle time would bring the thrashing back for any sweep that takes longer, so each piece has its own, from 10 minutes to 21 hours.
+
+## Never another value
+
+- Every element of a table is in one of its chunks, and an unwritten chunk is listed with its element. The node checks the sum. So a chunk that an indexer misses is an error, and a Zarr chunk that goes later is lost, not fill.
+- That element is read through the file's own library. So is a row of one chunk for each task, variable and list of codecs, which the node compares with its own decoding before it accepts the table.
+  It caches nothing then, or a first read would not notice a changed file.
+- A second write within one tick of the file system's clock would keep the fingerprint. The indexer waits for that tick to pass, as Git does.
+- The inode of the archive's folder is kept too. If a file is missing and that differs, the archive is not mounted, which is `Unavailable` and not `RangeLost`.
+
+## Who may read
+
+| Option | Against |
+|---|---|
+| The program passes an open descriptor for each file | The kernel would decide, for any kind of ACL. But a Zarr table has a thousand files, and the socket carries no descriptors towards the node. |
+| `setfsuid` on a thread of the node | Needs root. |
+| **The node evaluates modes and POSIX ACLs along the path** | Knows nothing of NFSv4 ACLs. |
+
+## Decoders
+
+`zarrs` binds the C libraries of Blosc and zstd, which would run on users' bytes inside the node. So deflate is `zlib-rs`, zstd is `ruzstd`, LZ4 is `lz4_flex`, and Blosc's frame, BloscLZ and the shuffles
+are 170 lines here, in a crate that forbids `unsafe`. Every step writes into a buffer of the chunk's known size. The tests compare them with files that netCDF4, h5py and Zarr wrote.
+
+## What is not built, and how it fits
+
+- **S3** is another kind of archive behind `Archives`, and another variant of `Fingerprint`.
+- **`saltpan archive`** is a compaction whose output is an external extent. A node pins a version, writes chunks into a store of its own, reads them back, places a table with checksums, and
+  sends the `Remap` that compaction sends, which changes only the bytes that nobody has written since. The store's life has to follow that of the series.

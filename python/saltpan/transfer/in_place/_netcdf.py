@@ -1,0 +1,145 @@
+"""The chunks of a variable in a netCDF file, classic or HDF5."""
+
+import ctypes
+import os
+import posixpath
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from saltpan._dataset import Variable
+from saltpan.transfer import _classic, _hdf5, _kinds
+from saltpan.transfer._hdf5 import Id, _Lengths, _number, _text
+from saltpan.transfer._libnetcdf import _C
+from saltpan.transfer._netcdf import _LIBRARY
+from saltpan.transfer.in_place._chunks import (
+    Codec,
+    File,
+    Grid,
+    Numbers,
+    Stored,
+    UnfitError,
+    raw_grid,
+    swap,
+)
+
+_CONTIGUOUS, _CHUNKED, _ENUM, _SHUFFLE = 1, 2, 8, 2
+_FILTERS = {1: "Zlib", 3: "Fletcher32", 32001: "Blosc", 32015: "Zstd"}
+_LISTS_CHUNKS_FROM = (1, 14, 1)
+"""Earlier versions of HDF5 have no `H5Dchunk_iter`, or one that gives other numbers."""
+_Visitor = ctypes.CFUNCTYPE(
+    ctypes.c_int,
+    *(ctypes.POINTER(ctypes.c_uint64), ctypes.c_uint, ctypes.c_uint64, ctypes.c_uint64),
+    ctypes.c_void_p,
+)
+
+
+def grid(path: Path, variable: Variable) -> Grid:
+    """That of a variable of an open file."""
+    dtype = variable.dtype
+    if dtype.kind not in "iuf" and dtype != "S1":
+        raise UnfitError("it holds strings or records")
+    group, name, number = variable.data.source.place
+    file = File.at(os.path.realpath(path))
+    if _kinds.is_hdf5(path):
+        with _LIBRARY, _Hdf5(path) as opened:
+            return opened.grid(file, opened.variable(group, name), variable)
+    with open(path, "rb") as raw:
+        if raw.read(3) != b"CDF":
+            raise UnfitError("its file has a user block, or is neither classic nor HDF5")
+    _, record_bytes, places = _classic.layout(path)
+    start, _, is_in_records = places[number]
+    codecs, step = swap(dtype, is_big_endian=True), record_bytes if is_in_records else None
+    return raw_grid(file, start, variable.shape, dtype.itemsize, codecs, step)
+
+
+class _Hdf5(_hdf5.File):
+    def variable(self, group: str, name: str) -> Id:
+        """One that is named like a dimension has a prefix, and the dimension has its name."""
+        names = (posixpath.join(group, prefix + name) for prefix in (_hdf5.RENAMED, ""))
+        if (found := next(filter(None, map(self.dataset, names)), None)) is None:
+            raise UnfitError("HDF5 does not find it")
+        return found
+
+    def grid(self, file: File, dataset: Id, variable: Variable) -> Grid:
+        settings, shape = self._settings(dataset), variable.shape
+        layout, swapping = _C.H5Pget_layout(settings), self._swap(dataset, variable.dtype)
+        if (
+            layout not in (_CONTIGUOUS, _CHUNKED)
+            or self.raw_files(dataset)
+            or not os.path.samefile(_text("H5Fget_name", dataset), file.path)
+        ):
+            raise UnfitError("its values are in its file's header, or in other files")
+        if tuple(self.shape(dataset)) != shape:
+            raise UnfitError("it is stored shorter than its dimensions are")
+        if layout == _CHUNKED:
+            return self._chunked(file, dataset, len(shape), swapping)
+        start = _number("H5Dget_offset", dataset)
+        found = raw_grid(file, start, shape, variable.dtype.itemsize, swapping)
+        return found if start >= 0 else found._replace(find=lambda _: None)
+
+    def _swap(self, dataset: Id, dtype: np.dtype[Any]) -> tuple[Codec, ...]:
+        """Raises unless its type is NumPy's, in one byte order or the other."""
+        stored = self._open("H5Dget_type", "H5Tclose", dataset)
+        if dtype == "S1" and _number("H5Tget_size", stored) == 1:
+            return ()
+        if _C.H5Tget_class(stored) == _ENUM:
+            stored = self._open("H5Tget_super", "H5Tclose", stored)
+        family = {"f": "IEEE_F", "i": "STD_I", "u": "STD_U"}.get(dtype.kind)
+        for order in ("LE", "BE") if family else ():
+            usual = Id.in_dll(_C, f"H5T_{family}{8 * dtype.itemsize}{order}_g")
+            if _C.H5Tequal(stored, usual) > 0:
+                return swap(dtype, is_big_endian=order == "BE")
+        raise UnfitError("its HDF5 type must be converted")
+
+    def _chunked(self, file: File, dataset: Id, axes: int, swapping: tuple[Codec, ...]) -> Grid:
+        version = [ctypes.c_uint() for _ in range(3)]
+        _C.H5get_libversion(*map(ctypes.byref, version))
+        if tuple(it.value for it in version) < _LISTS_CHUNKS_FROM:
+            raise UnfitError("to list its chunks takes a netCDF4 with HDF5 1.14.1 or later")
+        settings, lengths, options = self._settings(dataset), _Lengths(), ctypes.c_uint()
+        _C.H5Pget_chunk(settings, axes, lengths)
+        if _C.H5Pget_chunk_opts(settings, ctypes.byref(options)) < 0 or options.value:
+            raise UnfitError("the chunks at its edges are not filtered")
+        shape, filters = tuple(lengths[:axes]), _filters(settings)
+        listed: dict[Numbers, tuple[int, int, int]] = {}
+
+        def note(corner: Any, skipped: int, offset: int, size: int, _: object) -> int:
+            listed[tuple(corner[:axes])] = skipped, offset, size
+            return 0
+
+        # An exception in a callback is only printed, and a chunk that is missed would read as fill.
+        count, space = ctypes.c_uint64(), self._open("H5Dget_space", "H5Sclose", dataset)
+        if (
+            _C.H5Dchunk_iter(dataset, Id(0), _Visitor(note), None) < 0
+            or _C.H5Dget_num_chunks(dataset, space, ctypes.byref(count)) < 0
+            or count.value != len(listed)
+        ):
+            raise UnfitError("HDF5 cannot list its chunks")
+
+        def find(numbers: Numbers) -> Stored | None:
+            corner = tuple(number * length for number, length in zip(numbers, shape, strict=True))
+            if corner not in listed:
+                return None
+            skipped, offset, size = listed[corner]
+            used = [it for place, it in enumerate(filters) if not skipped >> place & 1]
+            return Stored(file, offset, size, shape, (*reversed(used), *swapping))
+
+        return Grid(shape, find)
+
+
+def _filters(settings: Id) -> list[Codec]:
+    """In the order of writing."""
+    filters: list[Codec] = []
+    for place in range(_C.H5Pget_nfilters(settings)):
+        values, count, name = (ctypes.c_uint * 16)(), ctypes.c_size_t(16), ctypes.c_buffer(64)
+        room = ctypes.c_size_t(len(name))
+        kind = _C.H5Pget_filter2(
+            settings, place, None, ctypes.byref(count), values, room, name, None
+        )
+        if kind != _SHUFFLE and kind not in _FILTERS:
+            shown = name.value.decode(errors="replace")
+            raise UnfitError(f"nodes cannot decode HDF5's filter {kind} {shown}".rstrip())
+        filters.append(("Shuffle", values[0]) if kind == _SHUFFLE else _FILTERS[kind])
+    return filters

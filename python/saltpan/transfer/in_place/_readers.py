@@ -1,0 +1,84 @@
+"""Who may read all the files of an import. Its arrays are to be no more open than they are."""
+
+import os
+import stat
+import warnings
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from saltpan.array import Array
+from saltpan.errors import PermissionDenied
+
+_ACL = "system.posix_acl_access"
+
+
+class Readers(NamedTuple):
+    """Everyone by default. Where an ACL has a say, nobody is taken to be one."""
+
+    closed: str | None = None
+    """A file or a folder that is not open to all."""
+    group: int | None = None
+    """If there is one, the Unix group that may read all the same."""
+
+    @classmethod
+    def of(cls, paths: Sequence[Path]) -> "Readers":
+        """Those of these files and stores."""
+        closed, groups = None, set[int | None]()
+        for path in _on_the_way(paths):
+            found = os.stat(path)
+            bit = 0o1 if stat.S_ISDIR(found.st_mode) else 0o4
+            is_for_group = bool(found.st_mode >> 3 & bit) and not _has_acl(path)
+            if not (is_for_group and found.st_mode & bit):
+                closed = closed or path
+                groups.add(found.st_gid if is_for_group else None)
+        return cls(closed, groups.pop() if len(groups) == 1 else None)
+
+    @property
+    def are_all(self) -> bool:
+        """Whether everyone may."""
+        return self.closed is None
+
+    def check(self, arrays: Iterable[Array]) -> None:
+        """Raises if one of the arrays that are to get the files' values is more open than they."""
+        for each in () if self.are_all else arrays:
+            if each.mode & 0o004 or (each.mode & 0o040 and each.group != self.group):
+                raise PermissionDenied(
+                    f"{each.name!r} is open to users who may not read {self.closed!r}; open the "
+                    "files to them, or close the dataset with `saltpan chmod`"
+                )
+
+    def warn_if_few(self, name: str) -> None:
+        """Say why a new dataset is private, if the files' group might expect otherwise."""
+        if self.group is not None:
+            warnings.warn(
+                f"only you may read {name!r}, since {self.closed!r} is not open to all; share it "
+                "with `saltpan chmod`",
+                stacklevel=2,
+            )
+
+
+def _on_the_way(paths: Sequence[Path]) -> Iterator[str]:
+    """Each file, and each folder above one, once."""
+    seen = set[str]()
+    for path in paths:
+        for real in _files_of(os.path.realpath(path)):
+            yield real
+            while (real := os.path.dirname(real)) not in seen:
+                seen.add(real)
+                yield real
+
+
+def _files_of(real: str) -> Iterator[str]:
+    if os.path.isfile(real):
+        yield real
+    elif os.access(real, os.R_OK, effective_ids=True) and os.path.isdir(real):
+        for entry in list(os.scandir(real)):
+            yield from _files_of(os.path.realpath(entry) if entry.is_symlink() else entry.path)
+
+
+def _has_acl(path: str) -> bool:
+    try:
+        return _ACL in os.listxattr(path)
+    except OSError:
+        return False
