@@ -19,7 +19,10 @@ The last was built. An external extent is an ordinary one in another encoding: u
 It is written by an ordinary transaction and read by the ordinary fetch, with one branch. Repair, drains, scrubbing, snapshots, restores, batches and collection have no line about it.
 The others were rejected on paper, and not measured.
 
-Three places did take length for flash: quotas, the choice of wasteful extents to compact, and `locate`.
+Three places did take length for flash: quotas, the choice of wasteful extents to compact, and `locate`. Two first guesses were wrong:
+
+- Compaction could read external bytes like any others, so it was left to. But then 32 stores of one byte would copy a window of 4 MiB into the pool, unasked and beyond any quota. It now treats them as holes.
+- Tables were free. One may take 2 MiB and stand for 16 KiB, so a user could have filled the flash with them. They now count like dead bytes.
 
 ### How an extent is known to be external
 

@@ -1,6 +1,8 @@
 """Files that are imported in place read as they do when they are copied."""
 
+import shutil
 import warnings
+from pathlib import Path
 
 import h5py
 import netCDF4
@@ -16,6 +18,7 @@ from saltpan import housekeeping
 from saltpan.transfer import import_files
 from saltpan.transfer.in_place import _tables
 from transfer.archives import ocean
+from transfer.test_transfer import LEVITUS
 
 CHUNKS = (4, 10, 16)
 
@@ -257,3 +260,12 @@ def test_a_zip_and_a_file_outside_the_archives_are_refused(pool, folder, tmp_pat
         with pytest.raises(ValueError, match=r'a\.nc" lies under no archive .*"files" at'):
             import_files(pool, [path], "d", in_place=True)
     assert pool.list() == []
+
+
+def test_real_files(pool, folder):
+    for name in ("levitus_climatology", "coads_climatology", "etopo60", "esku_heat_budget"):
+        import_both(pool, [shutil.copy(Path(LEVITUS).with_name(f"{name}.cdf"), folder)])
+        arrays = [pool.open(it) for it in pool.list("d")]
+        assert sum(it.external_bytes for it in arrays) > 0.9 * sum(it.nbytes for it in arrays)
+        pool.delete("d", recursive=True)
+        pool.delete("copy", recursive=True)

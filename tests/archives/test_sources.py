@@ -154,6 +154,18 @@ def test_the_node_itself_checks_who_may_read(stand_ins, folder, second_user):
     assert _point_at(pool, path) == b"secret"
 
 
+def test_tables_count_against_a_quota(stand_ins, folder, second_user):
+    with as_user(second_user):
+        pool = stand_ins.connect()
+    (path := folder / "public").write_bytes(b"public")
+    stand_ins.command("quota", second_user, "10B")
+    try:
+        with pytest.raises(saltpan.NoSpace):
+            _point_at(pool, path)
+    finally:
+        stand_ins.command("quota", second_user, "none")
+
+
 def test_an_acl_that_denies_the_user_counts(stand_ins, folder, second_user):
     with as_user(second_user):
         pool = stand_ins.connect()

@@ -135,6 +135,11 @@ impl Series {
         self.rows.last().map_or(0, |row| row.end)
     }
 
+    /// If it is external, what its tables of chunks take.
+    pub fn table_bytes(&self) -> u64 {
+        if self.id.is_external() { self.extents().map(|it| it.stored_len()).sum() } else { 0 }
+    }
+
     /// One more than the number of its last extent.
     pub fn count(&self) -> u32 {
         self.rows.len() as u32

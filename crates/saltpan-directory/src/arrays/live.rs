@@ -224,11 +224,14 @@ impl LiveMap {
                 || self.tiles.count_crossed(&self.grid, tile, count, budget) == count)
     }
 
-    /// How many of these bytes are stored, in runs or in tiles.
+    /// How many of these bytes are stored in the pool itself, in runs or in tiles.
     pub fn stored_within(&self, bytes: &Range<u64>) -> u64 {
         let in_tiles = self.tiles_within(bytes, &StepBudget::unlimited());
-        let in_tiles = in_tiles.iter().map(|(_, part)| self.grid.len(part));
-        self.within(bytes.clone()).map(|it| it.len).chain(in_tiles).sum()
+        let in_tiles = in_tiles
+            .iter()
+            .filter(|(it, _)| it.external_len() == 0)
+            .map(|(_, part)| self.grid.len(part));
+        self.within(bytes.clone()).map(|it| it.len - it.external_len()).chain(in_tiles).sum()
     }
 
     pub fn under(&self, tile: &Tile, budget: &StepBudget) -> Under {

@@ -67,8 +67,13 @@ impl Segment {
         Reference::run(self.series, self.offset, self.len)
     }
 
+    /// Compaction leaves external bytes alone, as it does holes.
     pub(super) fn weight(&self) -> u64 {
-        weight(&self.bytes(), self.len, self.born, self.written)
+        if self.series.is_external() {
+            0
+        } else {
+            weight(&self.bytes(), self.len, self.born, self.written)
+        }
     }
 }
 

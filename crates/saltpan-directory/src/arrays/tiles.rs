@@ -191,6 +191,9 @@ impl TileSegment {
 
     /// Compaction would rid a mosaic of its members if they are small, and else of its series.
     pub(super) fn weight(&self) -> u64 {
+        if self.tile.source.is_external() {
+            return 0;
+        }
         let pieces = self.mosaic.as_ref().map_or(1, |it| {
             let has_small = self.len < SMALL_MEMBER_BYTES * it.count as u64;
             if has_small { it.count as u64 } else { it.series.len() as u64 }

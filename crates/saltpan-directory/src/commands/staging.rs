@@ -264,6 +264,7 @@ impl Directory {
             let advice = format!("a batch may write at most {MAX_STAGING_ARRAYS} arrays");
             return Err(Error::bad_value(advice));
         }
+        added_bytes += commit.series.iter().map(|it| i128::from(it.table_bytes())).sum::<i128>();
         if added_bytes > replaced_bytes.into() {
             let allowed_for = batch.map_or(0, |batch| batch.replaced_bytes) + replaced_bytes;
             self.shares().check_flash_to_stage(&commit.user, added_bytes as u64, allowed_for)?;

@@ -394,10 +394,11 @@ impl Shares<'_> {
         let is_limited =
             |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
         let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
+        let table_bytes: u64 = commit.series.iter().map(Series::table_bytes).sum();
         for (id, writes) in by_array(commit.writes.iter()) {
             let array = self.arrays.existing(id)?;
             if is_limited(array.access.owner) {
-                *growth.entry(array.access.owner).or_default() +=
+                *growth.entry(array.access.owner).or_insert(table_bytes.into()) +=
                     growth_bytes(array, writes, budget);
             }
         }

@@ -133,7 +133,11 @@ impl Record {
         let kept_bytes = self.kept.total();
         let bytes = self.plain_bytes.saturating_sub(2 * kept_bytes);
         match kept_bytes {
-            _ if kept_bytes == 0 || self.series.id.is_external() => DeadBytes::default(),
+            0 => DeadBytes::default(),
+            // No map counts its tables, which are mostly three copies, so its owner pays for them here.
+            _ if self.series.id.is_external() => {
+                DeadBytes { immovable: self.flash_bytes / 3, movable: 0 }
+            }
             _ if kept_bytes == self.live_bytes => DeadBytes { immovable: 0, movable: bytes },
             _ => DeadBytes { immovable: bytes, movable: 0 },
         }

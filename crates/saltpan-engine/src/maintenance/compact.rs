@@ -154,9 +154,12 @@ async fn entries(
         let page = map.page(version, next..window.end, window.end).await?;
         found.grid.clone_from(page.grid());
         let takes_runs = !matches!(rewrite, Rewrite::TilesIn(_));
-        let entries: Vec<_> = page.entries_in(next..window.end).filter(|_| takes_runs).collect();
+        // What is in an archive's files stays there, like a hole.
+        let entries = page.entries_in(next..window.end);
+        let entries: Vec<_> = entries.filter(|it| takes_runs && !it.series.is_external()).collect();
         // Only the map is rewritten, with the bytes of it that an overlay hides.
         let is_wanted = |(tile, layer): &(Tile, Layer)| match rewrite {
+            _ if tile.source.is_external() => false,
             Rewrite::TilesIn(extent) => tile.source.series() == Some(extent.series()),
             rewrite => rewrite == Rewrite::All && *layer == Layer::Map,
         };

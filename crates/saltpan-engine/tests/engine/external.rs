@@ -210,10 +210,9 @@ async fn run(world: World) {
     archive.changed.lock().clear();
     *archive.is_down.lock() = false;
     run.check(&nodes[NODES - 1].engine, &whole).await;
-    // Compaction may have copied some small remainders into the pool.
     let (info, status) =
         (engine.array("a").await.unwrap(), engine.status().await.directory.unwrap());
-    assert!(info.external_bytes <= run.model.iter().filter(|it| it.1.is_some()).count() as u64);
+    assert_eq!(info.external_bytes, run.model.iter().filter(|it| it.1.is_some()).count() as u64);
     assert_eq!(status.users[&0].external_bytes, info.external_bytes);
     assert_eq!(status.users[&0].stored_bytes + info.external_bytes, run.model.len() as u64);
 
@@ -231,4 +230,28 @@ fn reads_are_right_or_name_the_file() {
         println!("seed {seed}");
         World::run(seed, run);
     }
+}
+
+#[test]
+fn compaction_ends_and_copies_nothing_out_of_the_files() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world.clone(), 3, |it| it).await;
+        let (engine, archive) = (&nodes[0].engine, Arc::<Archive>::default());
+        nodes.iter().for_each(|node| node.engine.read_from(archive.clone()));
+        let (spec, whole) = (ArraySpec::of_bytes("a", &SHAPE), SHAPE.map(|len| 0..len));
+        engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o666 }).await.unwrap();
+        let model = vec![(0, None); offsets(&whole).count()];
+        let mut run = Run { rng: world.rng(), archive, model, files: 0 };
+        run.write(engine, &whole, true).await.unwrap();
+        for number in 0..3 * SHAPE[0] {
+            let rows = if number % 3 == 0 { 0..SHAPE[0] } else { number / 3..number / 3 + 1 };
+            run.write(engine, &[rows, 20 * number..20 * number + 10], false).await.unwrap();
+        }
+        sleep(Duration::from_secs(300)).await;
+        let done = ["compacted_bytes", "tasks_failed"].map(|it| total(&nodes, it));
+        sleep(Duration::from_secs(300)).await;
+        assert_eq!(["compacted_bytes", "tasks_failed"].map(|it| total(&nodes, it)), done);
+        assert_eq!(total(&nodes, "archive_chunks_read"), 0);
+        run.check(engine, &whole).await;
+    });
 }
