@@ -127,16 +127,18 @@ def with_dask(pool: Pool, files: Path, count: int) -> list[float]:
     """As many processes as there are ranks. The files stay in the page cache, which favours it."""
     import dask
     import xarray as xr
+    from distributed import Client
 
-    with ProcessPoolExecutor(RANKS, multiprocessing.get_context("spawn")) as processes:
-        list(processes.map(time.sleep, [1] * RANKS))
+    options: dict[str, Any] = {"host": "127.0.0.1", "dashboard_address": None}
+    with Client(n_workers=RANKS, threads_per_worker=1, **options):
         with pool.clock("dask", "open"):
             data = xr.open_mfdataset(sorted(files.iterdir()), chunks={"time": STEPS_OF_A_FILE})
             blocks = data.temp.data.to_delayed().ravel()
 
         def sweep(centres: NDArray[np.float32]) -> Any:
-            tasks = [dask.delayed(tally)(it, centres) for it in blocks]
-            return np.sum(dask.compute(*tasks, scheduler="processes", pool=processes), axis=0)
+            return np.sum(
+                dask.compute(*(dask.delayed(tally)(it, centres) for it in blocks)), axis=0
+            )
 
         return sweeps(count, sweep, partial(pool.clock, "dask"))
 
