@@ -2,7 +2,7 @@
 
     python bench/selections.py [--set compress=false]
 
-Each opens the dataset anew and takes a place that none has read before. The file is in the page cache.
+Each opens the dataset anew, and takes a new place. The file is in the page cache.
 """
 
 import argparse
