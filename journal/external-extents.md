@@ -69,6 +69,26 @@ One idle time would bring the thrashing back for any sweep that takes longer, so
 `zarrs` binds the C libraries of Blosc and zstd, which would run on users' bytes inside the node. So deflate is `zlib-rs`, zstd is `ruzstd`, LZ4 is `lz4_flex`, and Blosc's frame, BloscLZ and the shuffles
 are 170 lines here, in a crate that forbids `unsafe`. Every step writes into a buffer of the chunk's known size. The tests compare them with files that netCDF4, h5py and Zarr wrote.
 
+## Figures
+
+One run of each, on a shared machine of 32 cores at a load of 150 to 200. So the wall times say little, and the processor times, of all processes with the nodes, somewhat more.
+
+`python bench/in_place.py kmeans --dir DIR --sweeps 6`: 4 GiB of float32 in 128 zlib files, eight stand-ins of 256 MiB, 16 ranks. Dask has 16 workers, no memory cap, and the files in the page cache.
+All three ended with the same centres.
+
+| Seconds of processor (and wall) | Import or open | First sweep | Each later sweep |
+|---|--:|--:|--:|
+| In place | 5.0 (6.1) | 42.2 (9.8) | 11.1 (3.9) |
+| Imported | 39.3 (21.5) | 20.0 (4.8) | 10.9 (3.3) |
+| xarray with Dask | 10.1 (8.4) | 65.4 (24.2) | 53.7 (18.8) |
+
+Each of the 1,024 chunks was read once, and four more as samples. Extrapolated to 30 sweeps that is 370 s of processor against 1,630, or 4.4 times; the aim is five, in wall time on a quiet machine,
+which was not measured. Nor was a run with a node lost, or one of three times the flash, beyond a test at 160 MiB. The first sweep costs 31 s more than a later one, which is 7 s for each GiB that is read, inflated and staged.
+
+`python bench/in_place.py index --dir DIR`: 10,000 files of 30 chunks took 46 s, or 216 a second, with four processes and 8.5 ms of processor for each file. The dataset took 760 KiB of the directory,
+and its tables 35 bytes of flash for each chunk, before their copies. The directory grows by about 2.5 KB for each task of 32 files, and by one row of a series for each 512 to 1,024 chunks.
+So 100 million chunks in 10,000 files should take under 10 MiB, and in 3 million small files 250 MiB. Both are computed.
+
 ## What is not built, and how it fits
 
 - **S3** is another kind of archive behind `Archives`, and another variant of `Fingerprint`.
