@@ -1,6 +1,7 @@
 """What repair and drains move, how fast, and what they cost a program's small commits and reads.
 
     python bench/repair.py [--nodes 10] [--mib 2048] [--fault kill|drain] [--load] [--link MBIT/S]
+                           [--sweepers N]
 
 Prints one line of JSON. Every answer is checked, and at the end all the data.
 With `--link`, which takes root, `of_wire` is the rate as a share of what the links allow:
@@ -9,6 +10,7 @@ a drain has the node's own, and a repair has all the others' for as many shards 
 
 import argparse
 import json
+import multiprocessing
 import os
 import threading
 import time
@@ -47,6 +49,16 @@ def latencies(pool: saltpan.Pool, first: np.ndarray, stop: Callable[[], bool]) -
         time.sleep(0.002)
     commit_ms, read_ms = np.percentile(times, 99, axis=0).round(4) * 1000
     return {"commit_p99_ms": commit_ms, "read_p99_ms": read_ms, "samples": len(times)}
+
+
+def sweep_for_ever(socket: str, name: str) -> None:
+    """Rewrites an array of noise, and reads it back."""
+    os.environ["SALTPAN_SOCKET"] = socket
+    values = slab(0, False)[: SLAB_BYTES // 2]
+    array = saltpan.connect().create(name, values.size, "u1")
+    while True:
+        array[:] = values
+        assert np.array_equal(array[:], values)
 
 
 def connect(cluster: Cluster, node: int) -> saltpan.Pool:
@@ -91,6 +103,13 @@ def measure(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
     narrow_link = HARMS["narrow-link"][0]
     menders = [narrow_link(cluster, node, args.link) for node in cluster.nodes if args.link]
     result: dict[str, Any] = {}
+    spawn = multiprocessing.get_context("spawn")
+    sweepers = [
+        spawn.Process(target=sweep_for_ever, args=(socket_of(cluster, at % victim), f"swept-{at}"))
+        for at in range(args.sweepers)
+    ]
+    for sweeper in sweepers:
+        sweeper.start()
     time.sleep(1)
     if args.load:
         quiet_until = time.monotonic() + 4
@@ -127,6 +146,14 @@ def measure(cluster: Cluster, args: argparse.Namespace) -> dict[str, Any]:
         "echo_mib": int(growth("echo_sent_bytes").sum()) >> 20,
         "cpu_s": round(cpu_s() - cpu_before, 2),
     }
+    if sweepers:
+        assert all(sweeper.is_alive() for sweeper in sweepers)
+        for sweeper in sweepers:
+            sweeper.kill()
+        tiers = "program_written_bytes", "hit_local_flash_bytes", "hit_peer_flash_bytes"
+        for key, names in {"programs": tiers, "repair": ["repaired_bytes"]}.items():
+            moved = sum(growth(name).sum() for name in names)
+            result[f"{key}_mib_per_s"] = round(moved / seconds / 2**20)
     if args.link:
         link_bytes = args.link * 125_000 * seconds
         is_wide = sum(before["held_bytes"].values()) < 1.29 * stored_bytes(before)
@@ -151,6 +178,7 @@ def main() -> None:
     parser.add_argument("--fault", choices=["kill", "drain"], default="kill")
     parser.add_argument("--link", type=int, metavar="MBIT_PER_S", help="each node's, each way")
     parser.add_argument("--load", action="store_true", help="run a program meanwhile")
+    parser.add_argument("--sweepers", type=int, default=0, help="programs that move bulk data")
     parser.add_argument("--smooth", action="store_true", help="use data that compresses")
     parser.add_argument("--one-writer", action="store_true", help="write all in one transaction")
     args = parser.parse_args()

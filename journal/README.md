@@ -95,6 +95,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
 | [repair-rates](repair-rates.md) | How near are repair and drains to the limit of the wire? |
+| [repair-share](repair-share.md) | How does repair get a fifth of a bandwidth that nobody knows, and how fast should the scrub read? |
+| [false-alarms](false-alarms.md) | How does `status` tell a loaded pool from slow or silent nodes, and find a cut link? |
 | [repair-pacing](repair-pacing.md) | How little can a drain copy, and how does repair yield to programs? |
 | [stable-copysets](stable-copysets.md) | How do copysets stay few through drains, repairs and new nodes? |
 | [wide-stripes](wide-stripes.md) | Is 12+3 better than 6+2, where there are fifteen failure domains? |
@@ -112,6 +114,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
 | [views-and-the-process](views-and-the-process.md) | How does a view stay right beside RDMA, `closerange` and `fork`? |
+| [absent-readers](absent-readers.md) | Which versions are kept for an absent node, until when, and why are they not repaired? |
 | [restarts-under-programs](restarts-under-programs.md) | How do views, spills and batches outlive their node's process? |
 | [fork-copy-on-write](fork-copy-on-write.md) | How does a forked child keep bytes that its parent overwrites and never commits? |
 | [system-calls-on-views](system-calls-on-views.md) | How can a view be handed to anything, and any allocation spill? |

@@ -64,7 +64,6 @@ def test_an_end_call_takes_at_most_ten_seconds(start_pool: Callable[..., StandIn
             assert max(seconds) <= 10
 
 
-@pytest.mark.open_bug("KN25", shows="rarely")
 def test_no_node_is_named_slow_if_all_are_starved_alike(
     start_pool: Callable[..., StandIns],
 ) -> None:

@@ -182,7 +182,6 @@ def test_launchers_that_cannot_reach_each_other_do_not_take_turns(public_dir: Pa
 
 
 @pytest.mark.waits
-@pytest.mark.open_bug("APP7", shows="often")
 def test_status_tells_of_a_node_that_is_cut_off_from_some(public_dir: Path) -> None:
     status = _run_beside_cut_links("status", public_dir, 2)
     if status not in (0, UNNAMED):

@@ -277,6 +277,7 @@ mod tests {
             address: String::new(),
             domain: id.to_string(),
             report: Some(NodeReport { counters: counters.clone().into(), ..Default::default() }),
+            is_late: false,
         });
         let held_bytes = (0..=others_up).map(|id| (NodeId(id), 100)).collect();
         let mut directory = DirectoryStatus { held_bytes, ..Default::default() };

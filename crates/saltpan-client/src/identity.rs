@@ -13,7 +13,8 @@ pub(crate) fn message() -> ToNode {
     let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let of_memory = |line: &&str| matches!(line.split(':').nth(1), Some("" | "memory"));
     let cgroups = Vec::from_iter(cgroups.lines().filter(of_memory)).join("\n");
-    ToNode::Identify { job, command: command(&String::from_utf8_lossy(&line)), cgroups }
+    let attempt = crate::launcher::fence().map(|(_, attempt, _)| attempt);
+    ToNode::Identify { job, command: command(&String::from_utf8_lossy(&line)), cgroups, attempt }
 }
 
 /// The program, and an interpreter's script or module. Other arguments may be secrets, and every

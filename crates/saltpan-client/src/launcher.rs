@@ -2,7 +2,9 @@
 //!
 //! `sbatch` passes all variables on to the job that it submits, so any of them may be another job's.
 
+use saltpan_proto::job::JobAttempt;
 use saltpan_proto::preload::allocation;
+use saltpan_proto::{ArrayId, PoolId, Version};
 
 use crate::trust;
 
@@ -22,6 +24,15 @@ pub(crate) fn secret() -> Option<String> {
 /// Whether a rank's variables have come from a job that submitted this one.
 pub fn is_inherited() -> bool {
     text("SALTPAN_ALLOCATION").is_some_and(|then| ![&then, "none"].contains(&&*allocation()))
+}
+
+/// In a process under `saltpan run`: its job's pool, its attempt, and whether that is a restart.
+pub fn fence() -> Option<(PoolId, JobAttempt, bool)> {
+    let fence = text("SALTPAN_FENCE").filter(|_| !is_inherited())?;
+    let numbers: Option<Vec<u64>> = fence.split(':').map(|it| it.parse().ok()).collect();
+    let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
+    let attempt = JobAttempt { record: ArrayId(record), version: Version(version) };
+    Some((PoolId(pool), attempt, is_restart != 0))
 }
 
 /// The name that `saltpan run`, or else the user, has given this run.

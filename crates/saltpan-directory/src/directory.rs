@@ -321,6 +321,10 @@ impl Directory {
             }
             Command::Hold { nodes, for_s, user } => self.hold(&nodes, for_s, &user).map(done),
             Command::Barrier => Ok(Applied::Done),
+            Command::Readers { node, incarnation, sequence, attempt } => {
+                self.note_readers((node, incarnation), sequence, attempt);
+                Ok(Applied::Done)
+            }
             Command::Maintenance(maintenance) => Ok(self.maintenance(maintenance, budget)),
         }
     }
@@ -338,6 +342,10 @@ impl Directory {
                 self.release_arrays(node, lapsed_at, arrays)
             }
             Maintenance::ReleaseShards { node, lapsed_at } => self.release_shards(node, lapsed_at),
+            Maintenance::NarrowLapse { node, lapsed_at, horizon, pins } => {
+                self.narrow_lapse((node, lapsed_at), horizon, pins)
+            }
+            Maintenance::EndAttempts { node } => self.end_attempts(node),
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 let pins = pins.into_iter().collect();

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Member, Membership, NodeState};
+use saltpan_proto::job::JobAttempt;
 use saltpan_proto::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,9 @@ pub(crate) struct NodeRecord {
     /// When it last came into service holding nothing. It is owed a share of older data.
     pub empty_at: Version,
     pub lapse: Option<Lapse>,
+    /// The sequence number and the attempt of its incarnation's last `Readers`.
+    #[serde(default)]
+    pub readers: (u64, Option<JobAttempt>),
 }
 
 /// What is kept for the programs of a node whose lease has ended in silence.

@@ -45,6 +45,8 @@ pub(crate) enum Account {
     /// For the old versions of other users' arrays that its batches keep, in case a part reads them.
     /// Those users decide how much that is, so it is no part of its share, and only limits its batches.
     Batches,
+    /// Only in [`ABSENT`].
+    Absent,
 }
 
 /// A user, and why it pays.
@@ -52,6 +54,13 @@ pub(crate) type Payer = (u32, Account);
 
 /// The pool pays for what is kept for silent nodes, since their programs may be dead and their job restarted.
 pub(crate) const LAPSES: Payer = (0, Account::Pins);
+/// Stands for silent nodes among those who keep a version, so that they are told from root's programs.
+pub(crate) const ABSENT: Payer = (0, Account::Absent);
+
+/// The account that is charged for what a keeper keeps.
+pub(crate) fn billed(keeper: Payer) -> Payer {
+    if keeper == ABSENT { LAPSES } else { keeper }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Usage {

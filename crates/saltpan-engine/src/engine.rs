@@ -25,16 +25,18 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::external::StagingHandler;
 use crate::maintenance::{drain_room, flatten};
-use crate::membership::{Issued, Job, dial_back, keep_lease, refresh_membership};
+use crate::membership::{Issued, Job, dial_back, keep_lease, links, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
 use crate::shards::{PeerHandler, Sources, peer, rereads};
 use crate::slowness::watch::watch;
+use crate::transaction::attempts::{self, AttemptMember};
 use crate::transaction::returning::{self, ReturnedReaders};
 use crate::transaction::unsaved::{self, UnsavedSteps};
 use crate::{
     BeginRequest, Config, Handover, Transaction, Unclaimed, maintenance, status, transaction,
 };
+use saltpan_proto::job::JobAttempt;
 
 /// How often a question is asked again while a batch is being published.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
@@ -115,6 +117,7 @@ impl Engine {
 
     /// Begins again what the transaction `from` of an earlier process read, once the node is in service.
     pub async fn read_again(&self, from: TxnId, request: BeginRequest) -> Result<Transaction> {
+        let _admitted = attempts::admit(&self.0, request.owner.pid).await?;
         returning::read_again(&self.0, &self.1, from, request).await
     }
 
@@ -212,6 +215,7 @@ impl Engine {
         request: BeginRequest,
         lock_wait: Option<Duration>,
     ) -> Result<Transaction> {
+        let _admitted = attempts::admit(&self.0, request.owner.pid).await?;
         let leave_queue_at = lock_wait.and_then(|wait| Instant::now().checked_add(wait));
         if let Some(step) = request.batch.filter(|it| it.is_unsaved()) {
             return Box::pin(unsaved::begin(&self.0, step, request, leave_queue_at)).await;
@@ -233,6 +237,17 @@ impl Engine {
         Ok(transaction)
     }
 
+    /// Takes a process's word that it is part of this attempt of a job. If only such processes have
+    /// transactions here when the node is lost, the end of the attempt frees what they were reading.
+    pub fn join_attempt(&self, pid: u32, attempt: JobAttempt) -> Option<AttemptMember> {
+        attempts::join(&self.0, pid, attempt)
+    }
+
+    /// Looks for peers that this node is cut off from, for its report in `status`. Never returns.
+    pub async fn check_links(self) {
+        links::check_for_ever(self.0).await
+    }
+
     /// Keeps every version from now on, in the whole pool, until the result is dropped. Meanwhile the
     /// user `uid` counts as a holder of those that they [pin](Self::pin).
     pub fn hold_versions(&self, uid: u32) -> impl Send + use<> {
@@ -245,6 +260,7 @@ impl Engine {
         &self,
         request: crate::PinRequest,
     ) -> Result<(Transaction, Vec<Option<PinnedArray>>)> {
+        let _admitted = attempts::admit(&self.0, request.pid).await?;
         transaction::pin_arrays(&self.0, request).await
     }
 

@@ -34,6 +34,7 @@ pub use engine::{Engine, Ticket};
 pub use programs::Programs;
 pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Sources, Urgency};
+pub use transaction::attempts::AttemptMember;
 pub use transaction::{
     BeginRequest, CachedBlocks, Fetched, Handover, MemoryWrite, Outline, PinRequest, Plan,
     Transaction, Unclaimed, UnsavedSteps, WrittenBlock,

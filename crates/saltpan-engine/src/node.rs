@@ -75,6 +75,7 @@ pub(crate) struct Node {
     pub aborts: Aborts,
     pub roster: Roster,
     pub pins: Pins,
+    pub attempts: crate::transaction::attempts::Attempts,
     pub open_writes: OpenWrites,
     pub begins: BeginQueue,
     /// The small ranges that may share extents, by user, array and batch.
@@ -157,6 +158,7 @@ impl Node {
             aborts: Aborts::default(),
             roster: Roster::new(control.last_membership()),
             pins: Pins::default(),
+            attempts: Default::default(),
             pack_groups: Registry::new(),
             cohorts: Registry::new(),
             cohort_sizes: UsualSizes::default(),

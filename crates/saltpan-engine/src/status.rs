@@ -1,18 +1,20 @@
 //! The pool's health: the directory's account, and each node's own.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use saltpan_consensus::Freshness;
-use saltpan_proto::codec;
-use saltpan_proto::directory::{Answer, NodeState, Query};
+use saltpan_proto::directory::{Answer, Membership, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_FRAME_BYTES;
 use saltpan_proto::status::{NO_DRIVE, NodeReport, NodeStatus, PoolStatus, refusal_counter};
-use tokio::time::{Instant, timeout};
+use saltpan_proto::{NodeId, codec};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::calls::unexpected;
 use crate::node::Node;
@@ -21,6 +23,8 @@ use crate::shards::peer;
 /// Status is asked for when things are broken, so it never waits long.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(1500);
 pub(crate) const REPORT_WITHIN: Duration = Duration::from_secs(1);
+/// Nodes that the leader still hears are only busy, and have until this long after the question.
+const ALL_WITHIN: Duration = Duration::from_secs(3);
 const REFUSAL_WITHIN: Duration = Duration::from_millis(100);
 /// All reports together must fit one answer to a program, beside the directory's status.
 const REPORTS_BYTES: usize = MAX_FRAME_BYTES / 4 * 3;
@@ -29,7 +33,8 @@ const MAX_DEPENDANTS: usize = 1000;
 const MAX_LISTED_JOBS: usize = 200;
 
 pub(crate) async fn gather(node: &Node) -> PoolStatus {
-    let deadline = Instant::now() + DIRECTORY_WITHIN;
+    let started = Instant::now();
+    let deadline = started + DIRECTORY_WITHIN;
     let left = || deadline.saturating_duration_since(Instant::now());
     let ask = |query| node.control.ask(query, Freshness::Newest, left());
     let members = ask(Query::Membership).await;
@@ -44,16 +49,64 @@ pub(crate) async fn gather(node: &Node) -> PoolStatus {
         other => Err(unexpected(other)),
     });
     let report_bytes = REPORTS_BYTES / membership.members.len().max(1);
-    let nodes = membership.members.iter().map(|(&id, member)| async move {
-        let report = timeout(REPORT_WITHIN, peer::report(node, id)).await.ok().flatten();
-        let report = report.map(|report| shorten(report, report_bytes));
+    let last_call = directory.is_ok().then_some(started + ALL_WITHIN);
+    let (mut reports, heard) = collect_reports(node, &membership, last_call).await;
+    let nodes = membership.members.iter().map(|(&id, member)| {
+        let report = reports.remove(&id).flatten().map(|report| shorten(report, report_bytes));
+        let is_late = report.is_none() && heard.contains(&id);
         let (address, domain) = (member.address.clone(), member.domain.clone());
         let (state, is_directory_only) = (member.state, member.is_directory_only());
-        NodeStatus { id, state, address, domain, is_directory_only, report }
+        NodeStatus { id, state, address, domain, is_directory_only, report, is_late }
     });
-    let mut nodes = join_all(nodes).await;
+    let mut nodes = Vec::from_iter(nodes);
     note_refusals(node, &mut nodes).await;
     PoolStatus { directory: directory.map_err(|error| error.to_string()), nodes }
+}
+
+/// Asks every member for its report. If some in service take long, also gives those that the leader has
+/// heard meanwhile, and waits for them until `last_call`.
+async fn collect_reports(
+    node: &Node,
+    membership: &Membership,
+    last_call: Option<Instant>,
+) -> (BTreeMap<NodeId, Option<NodeReport>>, BTreeSet<NodeId>) {
+    let ask = |&id| async move { (id, peer::report(node, id).await) };
+    let mut calls = FuturesUnordered::from_iter(membership.members.keys().map(ask));
+    let (mut reports, deadline) = (BTreeMap::new(), Instant::now() + REPORT_WITHIN);
+    while let Ok(Some((id, report))) = timeout_at(deadline, calls.next()).await {
+        reports.insert(id, report);
+    }
+    let serving = membership.members.iter().filter(|(_, it)| it.state.serves());
+    let mut heard = BTreeSet::from_iter(serving.map(|(&id, _)| id));
+    let is_awaited = |heard: &BTreeSet<_>, reports: &BTreeMap<_, _>| {
+        heard.iter().any(|id| !reports.contains_key(id))
+    };
+    let Some(last_call) = last_call.filter(|_| is_awaited(&heard, &reports)) else {
+        return (reports, BTreeSet::new());
+    };
+    // A node that has lost its lease since is not among the overdue, so the members are asked for second.
+    let ask = |query| {
+        let left = last_call.saturating_duration_since(Instant::now());
+        node.control.ask(query, Freshness::Newest, left)
+    };
+    match (ask(Query::Status).await, ask(Query::Membership).await) {
+        (Ok(Answer::Status(status)), Ok(Answer::Membership(now))) => {
+            node.roster.update(now);
+            heard.retain(|&id| !status.safety.overdue.contains(&id) && node.roster.serves(id));
+        }
+        _ => heard.clear(),
+    }
+    while let Some(Some((id, report))) = calls.next().now_or_never() {
+        reports.insert(id, report);
+    }
+    let mut awaited = BTreeSet::from_iter(heard.iter().filter(|id| !reports.contains_key(id)));
+    while !awaited.is_empty()
+        && let Ok(Some((id, report))) = timeout_at(last_call, calls.next()).await
+    {
+        awaited.remove(&id);
+        reports.insert(id, report);
+    }
+    (reports, heard)
 }
 
 /// Adds to this node's report which of those without one are running with another key or protocol.
@@ -132,6 +185,7 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         written_by: Vec::from_iter(node.written_by.lock().clone()),
         misplaced: node.control.misplaced_callers(),
         undiallable: node.roster.undiallable(node.host.now()),
+        unreachable: node.roster.links.lock().cut(),
         at_limit: node.refusals.at_limit(node.host.now()),
     }
 }

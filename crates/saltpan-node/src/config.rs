@@ -89,7 +89,9 @@ pub struct Config {
     pub compress: Option<bool>,
     /// The size of a full extent's shards.
     pub shard_size: Option<Size>,
-    /// How much the background scrub reads each second.
+    /// The stored size from which an extent is cut into a stripe. Only scale models lower it.
+    pub coded_from: Option<Size>,
+    /// How much the background scrub reads each second. By default enough for a pass a day, and at least 16 MiB.
     pub scrub_rate: Option<Size>,
     /// The seconds that the scrub rests before each pass.
     pub scrub_rest_s: Option<NonZeroU32>,
@@ -196,6 +198,10 @@ impl Config {
                 (1..=16 << 20).contains(&bytes) && bytes.is_multiple_of(PAGE_BYTES)
             }),
             "`shard_size` must be a multiple of 4KiB, and at most 16MiB"
+        );
+        ensure!(
+            self.coded_from.is_none_or(|it| it.0 >= 8 << 10),
+            "`coded_from` must be at least 8KiB"
         );
         ensure!(self.scrub_rate != Some(Size(0)), "`scrub_rate` must be more than 0");
         Ok(())

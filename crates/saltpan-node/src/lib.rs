@@ -3,6 +3,7 @@
 mod allocator;
 mod archives;
 mod config;
+mod core_wait;
 mod daemon;
 mod dirs;
 mod drives;

@@ -196,7 +196,9 @@ impl Page {
 /// Whether a metric can go down. The others are running totals.
 fn is_level(name: &str) -> bool {
     ["memory_", "key_", "progress_"].iter().any(|start| name.starts_with(start))
-        || ["used_bytes", "capacity_bytes", "_depth"].iter().any(|end| name.ends_with(end))
+        || ["used_bytes", "capacity_bytes", "_depth", "_percent"]
+            .iter()
+            .any(|end| name.ends_with(end))
         || [
             "cache_bytes",
             "wear_drive_bytes",

@@ -5,7 +5,7 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::{ArrayId, NodeId, Version};
 
 /// Named metrics of one node, from its start: `flash_read_bytes`, `data_sent_bytes` and so on.
 pub type Counters = BTreeMap<String, u64>;
@@ -17,6 +17,15 @@ const MAX_COMMANDS: usize = 8;
 const MAX_ARRAYS: usize = 24;
 const OTHER_ARRAYS: &str = "(others)";
 const MAX_STEPS: u64 = 96;
+
+/// One attempt of a job under `saltpan run`. It has ended once the attributes of the job's record have changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobAttempt {
+    /// The job's record.
+    pub record: ArrayId,
+    /// A version at which its attributes were this attempt's.
+    pub version: Version,
+}
 
 /// Which jobs are asked for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::directory::DrainMode;
 use crate::external::{ChunkTable, Sample, Staged};
-use crate::job::JobRecord;
+use crate::job::{JobAttempt, JobRecord};
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::team::{TeamCall, TeamReply};
@@ -164,7 +164,7 @@ pub enum ToNode {
     Stalled { us: u64 },
     /// The scheduler's id for the program's job, if it has one, and its command. Said once. `cgroups`
     /// has the lines of its `/proc/self/cgroup` that bear on memory, which `hidepid` keeps from the node.
-    Identify { job: Option<String>, command: String, cgroups: String },
+    Identify { job: Option<String>, command: String, cgroups: String, attempt: Option<JobAttempt> },
     /// Lowers what [`Call::ClaimHeap`] has claimed.
     LowerHeapClaim { private_bytes: u64 },
     /// Whether it has large views whose stores an end call will have to send.

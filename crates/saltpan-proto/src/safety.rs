@@ -19,6 +19,9 @@ pub struct Safety {
     pub forced: BTreeSet<NodeId>,
     /// In a pool of wide stripes, the bytes that should survive three losses, and so far survive only two.
     pub lacking_third_parity_bytes: u64,
+    /// The nodes that have a lease, and whose heartbeats are late.
+    #[serde(default)]
+    pub overdue: BTreeSet<NodeId>,
 }
 
 /// The first thing that keeps a drain from ending.

@@ -49,6 +49,9 @@ pub struct NodeStatus {
     pub is_directory_only: bool,
     /// What it says of itself, if it answered.
     pub report: Option<NodeReport>,
+    /// Its report did not come in time, but the leader has heard from it meanwhile.
+    #[serde(default)]
+    pub is_late: bool,
 }
 
 /// What a running node says of itself.
@@ -80,6 +83,9 @@ pub struct NodeReport {
     pub misplaced: Vec<(NodeId, String)>,
     /// The members that have lately called it, and to which it could not open a connection.
     pub undiallable: Vec<NodeId>,
+    /// Members in service that have answered none of its calls for longer than a lease.
+    #[serde(default)]
+    pub unreachable: Vec<NodeId>,
 }
 
 /// A process that would be harmed if its node were switched off.

@@ -6,12 +6,12 @@ use std::os::fd::BorrowedFd;
 use std::process::{Command, Stdio};
 use std::str::FromStr;
 
-use saltpan_client::launcher::{is_inherited, label, text};
+use saltpan_client::launcher::{label, text};
 use saltpan_proto::preload::{REPEATABLE_VARIABLE, allocation};
 use saltpan_proto::team::TeamSpec;
 
 use crate::fence::Fence;
-use saltpan_client::{ArrayId, Error, PoolId, Reason, Result, Version};
+use saltpan_client::{Error, Reason, Result};
 
 /// The user sets it to `1`. A job's own processes have `in:ALLOCATION`, which a job that they submit ignores.
 const RESTARTABLE: &str = "SALTPAN_RESTARTABLE";
@@ -94,14 +94,8 @@ fn restarts_shown(shown: &str, job: &str) -> Option<u32> {
 
 /// That of a process under `saltpan run`, whether or not it has joined the team.
 pub(crate) fn fence() -> Option<Fence> {
-    let numbers: Option<Vec<u64>> = text("SALTPAN_FENCE")
-        .filter(|_| !is_inherited())?
-        .split(':')
-        .map(|it| it.parse().ok())
-        .collect();
-    let [pool, record, version, is_restart] = numbers?.try_into().ok()?;
-    let (pool, record, version) = (PoolId(pool), ArrayId(record), Version(version));
-    Some(Fence { pool, record, version, is_restart: is_restart != 0 })
+    let (pool, attempt, is_restart) = saltpan_client::launcher::fence()?;
+    Some(Fence { pool, record: attempt.record, version: attempt.version, is_restart })
 }
 
 fn restartable_here() -> String {

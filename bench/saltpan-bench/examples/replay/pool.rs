@@ -143,6 +143,7 @@ impl Member {
                 activity: sequence,
                 tasks_wanted: 0,
                 tasks_done: Vec::new(),
+                repaired_bytes: 0,
             };
             if let Ok(reply) = self.control.heartbeat(heartbeat, WITHIN).await {
                 newest = reply.version;

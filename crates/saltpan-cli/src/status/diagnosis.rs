@@ -11,6 +11,9 @@ use super::report::{Health, Node, Report};
 use crate::accounts::user_name;
 use crate::words::{count, duration, list};
 
+/// No more nodes than these are named for their cut links.
+const MAX_CUT_NODES: usize = 8;
+
 impl Report {
     /// Fills in `health`, `problems` and `notes`.
     pub(super) fn diagnosed(mut self) -> Self {
@@ -19,6 +22,7 @@ impl Report {
         self.diagnose_drains();
         self.diagnose_votes();
         self.diagnose_addresses();
+        self.diagnose_links();
         self.diagnose_nodes();
         let stores = |it: &&Node| {
             !matches!(it.state, NodeState::Draining | NodeState::Drained)
@@ -211,6 +215,28 @@ impl Report {
         self.problems.extend(problems);
     }
 
+    /// Names the node with the most cut links, and so on with the links that are left.
+    fn diagnose_links(&mut self) {
+        let is_running =
+            |id| self.node(id).is_some_and(|it| it.state.serves() && (it.answering || it.late));
+        let mut cuts = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for node in self.nodes.iter().filter(|it| it.state.serves()) {
+            for &peer in node.unreachable.iter().filter(|&&it| is_running(it)) {
+                cuts.entry(node.id).or_default().insert(peer);
+                cuts.entry(peer).or_default().insert(node.id);
+            }
+        }
+        for _ in 0..MAX_CUT_NODES {
+            let worst = cuts.iter().max_by_key(|(_, peers)| peers.len()).map(|(&id, _)| id);
+            let Some((id, peers)) = worst.and_then(|id| cuts.remove_entry(&id)) else { return };
+            cuts.retain(|_, peers| !(peers.remove(&id) && peers.is_empty()));
+            self.problems.push(format!(
+                "node {id} is cut off from {}, so reads and writes there may fail: mend the network, or stop it",
+                list("node", &Vec::from_iter(peers))
+            ));
+        }
+    }
+
     fn diagnose_nodes(&mut self) {
         let undiallable = BTreeSet::from_iter(self.nodes.iter().flat_map(|it| &it.undiallable));
         let is_blocked = |node: &Node| !node.state.serves() && undiallable.contains(&node.id);
@@ -259,8 +285,12 @@ impl Report {
             "down: start with `saltpan up`, or on real machines `systemctl start saltpan`",
         );
         complain(
-            &|node| node.state.serves() && !node.answering && !refuses(node),
+            &|node| node.state.serves() && !node.answering && !node.late && !refuses(node),
             "not answering: frozen, cut off or overloaded",
+        );
+        complain(
+            &|node| node.state.serves() && node.late && !refuses(node),
+            "heard by the leader, but with no report in time: the pool is busy, or the asking node cannot reach them; ask again",
         );
         complain(
             &|node| node.counter("open_writes_under_protected") > 0,

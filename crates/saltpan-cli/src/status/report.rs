@@ -70,6 +70,10 @@ pub struct Node {
     pub leader: bool,
     /// Whether the metrics below come from the node itself.
     pub answering: bool,
+    /// Its report did not come in time, but the leader has heard from it meanwhile.
+    pub late: bool,
+    /// The nodes in service that it has been unable to reach for some seconds.
+    pub unreachable: Vec<NodeId>,
     pub address: String,
     pub domain: String,
     /// The users who have reached one of its limits.
@@ -107,7 +111,7 @@ fn totals_or_nulls<S: Serializer>(
 
 impl Node {
     fn new(status: NodeStatus) -> Self {
-        let NodeStatus { id, state, address, domain, is_directory_only, report } = status;
+        let NodeStatus { id, state, address, domain, is_directory_only, report, is_late } = status;
         let answering = report.is_some();
         let mut report = report.unwrap_or_default();
         report.counters.entry("directory_only".into()).or_insert(is_directory_only.into());
@@ -122,6 +126,8 @@ impl Node {
             voter: report.voter,
             leader: report.leader,
             answering,
+            late: is_late,
+            unreachable: report.unreachable,
             address,
             domain,
             at_limit: report.at_limit,
@@ -145,6 +151,7 @@ impl Node {
             domain,
             is_directory_only: !config.runs_programs(),
             report: None,
+            is_late: false,
         })
     }
 
@@ -203,6 +210,9 @@ impl Report {
             Ok(directory) => (Some(directory), Vec::new()),
             Err(why) => (None, vec![why]),
         };
+        for id in directory.iter().flat_map(|it| &it.safety.voters) {
+            nodes.entry(*id).and_modify(|it| it.voter |= it.late && it.state.serves());
+        }
         let gone: Vec<_> = counted.iter().filter(|id| !nodes[id].state.serves()).collect();
         let is_ahead_of_the_pool =
             directory.is_some() && gone.iter().any(|id| nodes[id].state == NodeState::Down);
@@ -298,6 +308,7 @@ mod tests {
             address: "a:1".into(),
             domain: "a".into(),
             report: None,
+            is_late: false,
         };
         let directory =
             DirectoryStatus { held_bytes: [(NodeId(0), 99)].into(), ..Default::default() };

@@ -97,6 +97,7 @@ impl Agent {
                 repair_grace: saltpan_proto::directory::RESTART_GRACE,
                 peers: Default::default(),
                 activity: 0,
+                repaired_bytes: 0,
                 tasks_wanted: 0,
                 tasks_done: Vec::new(),
             };

@@ -16,7 +16,7 @@ use super::tiles::TileSegment;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::series::SeriesTable;
-use crate::usage::{Account, Cost, Payer};
+use crate::usage::{Account, Cost, Payer, billed};
 
 const FOR_EVER: Version = Version(u64::MAX);
 /// Beyond this many, the two oldest records of hidden changes are merged.
@@ -328,9 +328,9 @@ impl Array {
         (version < epoch.until).then_some(epoch)
     }
 
-    /// The starts of the epochs that began by `last`.
-    pub fn epochs_through(&self, last: Version) -> impl Iterator<Item = Version> {
-        self.epochs.range(..=last).map(|(&from, _)| from)
+    /// The epochs that began by `last`.
+    pub fn epochs_through(&self, last: Version) -> impl Iterator<Item = Epoch> {
+        self.epochs.range(..=last).map(|(_, &epoch)| epoch)
     }
 
     /// The starts of the epochs that began after `version`.
@@ -465,10 +465,11 @@ impl Array {
     pub(super) fn pinners_costs(&self) -> BTreeMap<Payer, Cost> {
         let description_bytes = if self.is_deleted() { self.description_bytes() } else { 0 };
         let base = Cost { memory_bytes: description_bytes, ..Cost::default() };
-        let mut costs: BTreeMap<_, _> = self.pinners.iter().map(|&(_, it)| (it, base)).collect();
+        let mut costs: BTreeMap<_, _> =
+            self.pinners.iter().map(|&(_, it)| (billed(it), base)).collect();
         let pinners_of = |from: Version| {
             let all = (from, (0, Account::Arrays))..=(from, (u32::MAX, Account::Batches));
-            self.pinners.range(all).map(|&(_, payer)| payer)
+            self.pinners.range(all).map(|&(_, keeper)| billed(keeper))
         };
         for (ends, cost) in self.layers().into_iter().flat_map(|map| map.retired.parked()) {
             for payer in ends.into_iter().flat_map(pinners_of).collect::<BTreeSet<_>>() {

@@ -37,6 +37,11 @@ impl Holds {
         self.users.len()
     }
 
+    /// The version at which the oldest began.
+    pub fn oldest(&self) -> Option<Version> {
+        self.users.keys().next().copied()
+    }
+
     pub fn count_of(&self, uid: u32) -> usize {
         self.counts.get(&uid).copied().unwrap_or(0)
     }

@@ -1,5 +1,6 @@
 //! Every array and group by id, deleted ones too for as long as a version of them is kept.
 
+mod absent;
 mod array;
 mod capture;
 mod changes;
@@ -24,6 +25,7 @@ mod write_history;
 mod write_log;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
@@ -31,6 +33,7 @@ use saltpan_proto::directory::Pin;
 use saltpan_proto::{ArrayId, Error, Result, STAGING_PREFIX, Version};
 use serde::{Deserialize, Serialize};
 
+use self::absent::AbsentReaders;
 use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch, kind};
 pub(crate) use self::capture::{Capture, SavedRecord};
@@ -51,7 +54,7 @@ use crate::doubts::records::Doubts;
 use crate::index::sets::set_member;
 use crate::series::SeriesTable;
 use crate::tree::Tree;
-use crate::usage::{Account, Cost, LAPSES, Payer, Usage};
+use crate::usage::{ABSENT, Account, Cost, Payer, Usage};
 
 /// All that grows with the number of arrays is copied on write, so a clone for a checkpoint is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,7 +72,7 @@ pub(crate) struct Arrays {
     pub holds: Holds,
     /// Present while a large snapshot is being made.
     pub capture: Option<Capture>,
-    /// No version up to this one is collected, since a silent node may be reading any of them.
+    /// The last lapse that keeps versions. Of those up to it, `absent` says which a silent node may be reading.
     pub kept_through: Option<Version>,
     /// The arrays for which that no longer holds, since a write needed their room.
     pub released: OrdSet<ArrayId>,
@@ -98,6 +101,8 @@ pub(crate) struct Arrays {
     pub touched: Option<BTreeSet<ArrayId>>,
     #[serde(default)]
     pub gifts: Gifts,
+    #[serde(default)]
+    pub absent: AbsentReaders,
 }
 
 impl Arrays {
@@ -374,6 +379,25 @@ impl Arrays {
         arrays.map(|it| (it.id, kept(it))).filter(|it| it.1 != Cost::default()).collect()
     }
 
+    /// Whether the last collection kept these versions of some arrays for absent nodes, and for nobody else.
+    pub fn is_kept_only_for_absent<T>(
+        &self,
+        uses: &[(ArrayId, T)],
+        versions: Range<Version>,
+    ) -> bool {
+        let keepers = || {
+            let pinners = uses.iter().filter_map(|it| self.get(it.0)).map(|array| {
+                let later = array.pinners().range((versions.start, (0, Account::Arrays))..);
+                later.take_while(|it| it.0 < versions.end)
+            });
+            pinners.flatten().map(|it| it.1)
+        };
+        self.kept_through.is_some()
+            && versions.end <= self.horizon
+            && keepers().next().is_some()
+            && keepers().all(|it| it == ABSENT)
+    }
+
     /// Those of the nodes' `pins` that are on an array, and those that the directory holds itself.
     fn pins_on(
         &self,
@@ -384,8 +408,9 @@ impl Arrays {
         budget.try_spend(4 * self.holds.len() as u64);
         let kept_through = self.kept_through.filter(|_| !self.released.contains(&array.id));
         let lapsed = kept_through.into_iter().flat_map(|last| array.epochs_through(last));
+        let lapsed = lapsed.filter(|&epoch| self.absent.may_read(array.id, epoch));
         let mut all = self.known_pins_on(array, pins);
-        all.extend(lapsed.map(|version| (version, LAPSES)));
+        all.extend(lapsed.map(|epoch| (epoch.from, ABSENT)));
         all
     }
 

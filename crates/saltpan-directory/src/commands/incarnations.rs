@@ -54,6 +54,7 @@ impl Directory {
         self.nodes.membership.members.insert(node, member);
         let record = self.nodes.records.entry(node).or_default();
         (record.leased, record.directory_bytes) = (true, directory_bytes);
+        record.readers = (0, None);
         self.follow_member(node, before);
         Ok(Applied::Joined(incarnation))
     }

@@ -2,8 +2,9 @@
 //! restarting. Its programs lose their locks, but what they may still read is kept until the leader
 //! releases it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use saltpan_proto::job::JobAttempt;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{ArrayId, Error, ErrorKind, Incarnation, NodeId, Result, Tile, User, Version};
 
@@ -24,10 +25,68 @@ impl Directory {
 
     /// Keeps what the programs of an incarnation that ends now may still read.
     pub(super) fn keep_for_programs(&mut self, node: NodeId, incarnation: Incarnation) {
-        let keeps_shards_from =
-            self.nodes.lapse(node).map_or(incarnation, |it| it.keeps_shards_from);
+        let (earlier, absent) = (self.nodes.lapse(node), &mut self.arrays.absent);
+        // One from an earlier format has no window yet.
+        if let Some(earlier) = earlier.filter(|it| it.keeps_versions && !absent.has_window(it.at)) {
+            absent.open(node, earlier.at, None, None);
+        }
+        let attempt = self.nodes.records.get(&node).and_then(|it| it.readers.1);
+        absent.open(node, self.version, self.arrays.holds.oldest(), attempt);
+        let keeps_shards_from = earlier.map_or(incarnation, |it| it.keeps_shards_from);
         let lapse = Lapse { at: self.version, keeps_versions: true, keeps_shards_from };
         self.set_lapse(node, Some(lapse));
+    }
+
+    pub(crate) fn narrow_lapse(
+        &mut self,
+        (node, lapsed_at): (NodeId, Version),
+        horizon: Version,
+        pins: Vec<(ArrayId, Version)>,
+    ) {
+        self.arrays.absent.narrow(lapsed_at, horizon, pins);
+        self.set_lapse(node, self.nodes.lapse(node));
+    }
+
+    pub(crate) fn note_readers(
+        &mut self,
+        (node, incarnation): (NodeId, Incarnation),
+        sequence: u64,
+        attempt: Option<JobAttempt>,
+    ) {
+        let attempt = attempt.filter(|&it| !self.has_ended(it));
+        if self.nodes.is_alive(node, incarnation)
+            && let Some(record) = self.nodes.records.get_mut(&node)
+            && sequence > record.readers.0
+        {
+            record.readers = (sequence, attempt);
+        }
+    }
+
+    /// By the same rule that refuses its commits.
+    fn has_ended(&self, JobAttempt { record, version }: JobAttempt) -> bool {
+        self.arrays.existing(record).is_err() || self.names().entry_version(record) > version
+    }
+
+    /// Whether a node that has its lease has readers of an attempt that has ended.
+    pub(crate) fn outlives_attempt(&self, node: NodeId) -> bool {
+        let record = self.nodes.records.get(&node).filter(|it| it.leased);
+        record.and_then(|it| it.readers.1).is_some_and(|it| self.has_ended(it))
+    }
+
+    /// A node's lapses that keep versions only for attempts that have ended.
+    pub(crate) fn lapses_of_ended_attempts(&self, node: NodeId) -> impl Iterator<Item = Version> {
+        self.arrays.absent.attempts(node).filter(|it| self.has_ended(it.1)).map(|it| it.0)
+    }
+
+    pub(crate) fn end_attempts(&mut self, node: NodeId) {
+        if self.outlives_attempt(node) {
+            self.nodes.records.entry(node).and_modify(|it| it.readers.1 = None);
+        }
+        let ended = Vec::from_iter(self.lapses_of_ended_attempts(node));
+        if !ended.is_empty() {
+            ended.into_iter().for_each(|at| self.arrays.absent.close(at));
+            self.set_lapse(node, self.nodes.lapse(node));
+        }
     }
 
     pub(crate) fn release(&mut self, node: NodeId, lapsed_at: Version, keeps_shards: bool) {
@@ -133,7 +192,9 @@ impl Directory {
     pub(crate) fn set_lapse(&mut self, node: NodeId, lapse: Option<Lapse>) {
         self.nodes.records.entry(node).and_modify(|record| record.lapse = lapse);
         let keeping = self.nodes.lapses().filter(|(_, it)| it.keeps_versions);
-        let kept_through = keeping.map(|(_, it)| it.at).max();
+        let keeping = BTreeMap::from_iter(keeping.map(|(node, it)| (node, it.at)));
+        self.arrays.absent.follow(&keeping);
+        let kept_through = keeping.into_values().max();
         if kept_through.is_none() || kept_through > self.arrays.kept_through {
             self.arrays.released.clear();
         }

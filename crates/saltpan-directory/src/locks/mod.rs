@@ -10,7 +10,7 @@ mod index;
 mod lattice;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use saltpan_proto::directory::{LockOwner, LockRequest};
@@ -21,6 +21,7 @@ pub(crate) use self::claim::{Bundle, Claim};
 use self::index::ClaimIndex;
 pub(crate) use self::index::first_overlap;
 pub(crate) use self::lattice::{Filling, Holding, Member, fillings};
+use crate::budget::StepBudget;
 use crate::index::sets::set_member;
 
 /// A request's place in the queue. It is no less than the version that logged it.
@@ -200,6 +201,13 @@ impl Locks {
             true => vec![arrays],
             false => arrays.iter().map(|&array| [array].into()).collect(),
         }
+    }
+
+    /// Whether a lock that is held may have some of these bytes.
+    pub fn may_be_held(&self, array: ArrayId, span: &Range<u64>) -> bool {
+        let spans = std::iter::once(span.clone()).chain(std::iter::repeat(0..1 << 62));
+        let budget = StepBudget::of_steps(1024);
+        !span.is_empty() && self.held.candidates(&[array], spans, &budget).next().is_some()
     }
 
     pub fn by_ticket(&self, ticket: Ticket) -> Option<&Request> {

@@ -134,7 +134,7 @@ impl Directory {
 }
 
 /// The old versions of an array that are kept, each with its keepers. One that only waits to be
-/// collected has none.
+/// collected has none, nor has one that is kept only for absent nodes.
 fn keepers(
     array: &Array,
     snapshots: &BTreeMap<Version, &str>,
@@ -147,7 +147,7 @@ fn keepers(
     let readers = array.pinners().iter().filter_map(|&(from, (uid, account))| match account {
         Account::Pins => Some((from, format!("a program of user {uid}"))),
         Account::Batches => Some((from, format!("a batch of user {uid}"))),
-        Account::Arrays | Account::Snapshots => None,
+        Account::Arrays | Account::Snapshots | Account::Absent => None,
     });
     let mut keepers = BTreeMap::<_, Vec<_>>::new();
     for (version, keeper) in named.chain(readers).take_while(|_| budget.try_spend(16)) {

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::Version;
 use saltpan_proto::directory::Pin;
 use saltpan_proto::safety::Safety;
 use saltpan_proto::status::{DirectoryStatus, LockCursor, LockPage, LockStatus, OldVersion};
+use saltpan_proto::{SeriesId, Version};
 
 use super::loss_report::{LossReport, MAX_LISTED};
 use crate::Directory;
@@ -31,14 +31,17 @@ impl Directory {
         let unreadable = awaited.first().map(|_| self.loss_report(&BTreeSet::new()).lost_bytes);
         let awaited_bytes = unreadable.unwrap_or(0).saturating_sub(lost_bytes);
         let members = self.membership().members.keys();
+        let unrepaired = BTreeMap::from_iter(self.unrepaired());
+        let exposed_bytes =
+            self.series.health().under_protected_bytes - unrepaired.values().sum::<u64>();
         DirectoryStatus {
             version: self.version,
             arrays: self.arrays.tree.count_arrays(),
             map_entries: self.arrays.map_entries(),
             extents: self.series.extent_count(),
             stored_bytes: users.values().map(|user| user.stored_bytes).sum(),
-            under_protected_bytes: self.series.health().under_protected_bytes + awaited_bytes,
-            under_protected: self.under_protected(),
+            under_protected_bytes: exposed_bytes + awaited_bytes,
+            under_protected: self.under_protected(&unrepaired),
             lost_bytes,
             lost,
             lost_is_cut_short,
@@ -59,9 +62,11 @@ impl Directory {
         }
     }
 
-    fn under_protected(&self) -> Vec<(String, u64)> {
+    fn under_protected(&self, unrepaired: &BTreeMap<SeriesId, u64>) -> Vec<(String, u64)> {
         let mut by_array = BTreeMap::<_, u64>::new();
-        for (&id, bytes) in self.series.health().under_protected.iter().take(MAX_SERIES_NAMED) {
+        let exposed = self.series.health().under_protected.iter();
+        let exposed = exposed.filter(|(id, _)| !unrepaired.contains_key(id));
+        for (&id, bytes) in exposed.take(MAX_SERIES_NAMED) {
             let uses = self.series.get(id).into_iter().flat_map(|record| &record.uses);
             uses.for_each(|&(array, _)| *by_array.entry(array).or_default() += bytes);
         }

@@ -1,5 +1,6 @@
 //! What commands and queries both ask. Each rule sees only the parts of the state that it needs.
 
+pub(crate) mod absent;
 pub(crate) mod bloat;
 pub(crate) mod losses;
 pub(crate) mod names;

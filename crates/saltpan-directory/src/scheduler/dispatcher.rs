@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use saltpan_proto::directory::{Slowness, Task};
-use saltpan_proto::{NodeId, Version};
+use saltpan_proto::{HolderSet, NodeId, Version};
 
 use super::absences::Absences;
 use super::assignments::{Assignments, Target};
 use super::compaction::{self, Compaction};
 use super::homing::Homing;
 use super::leases::Leases;
-use super::pacing::Pacing;
+use super::pacing::{Pacing, Purpose};
 use super::rebalancing::Rebalancing;
 use super::recutting::Recutting;
 use super::repacking::Repacking;
@@ -90,8 +90,8 @@ impl Dispatcher {
         self.repair.inherit(absences);
     }
 
-    pub fn note_activity(&mut self, now: Duration) {
-        self.pacing.note_activity(now);
+    pub fn note_activity(&mut self, now: Duration, program_bytes: u64, repaired_bytes: u64) {
+        self.pacing.note_activity(now, program_bytes, repaired_bytes);
     }
 
     pub fn is_full_speed(&self, now: Duration) -> bool {
@@ -106,6 +106,7 @@ impl Dispatcher {
         slow: BTreeMap<NodeId, Slowness>,
     ) {
         self.slow = slow;
+        self.pacing.poll(now, directory);
         let membership = directory.membership().changed;
         let changed = std::mem::replace(&mut self.membership, membership) != membership;
         if changed || self.history.back().is_none_or(|&(last, _)| now >= last + SURVEY_EVERY) {
@@ -140,6 +141,11 @@ impl Dispatcher {
             });
             self.compaction.queue = due.into();
         }
+    }
+
+    /// See [`Repair::is_given_up`].
+    pub fn is_given_up(&self, set: &HolderSet) -> bool {
+        self.repair.is_given_up(set)
     }
 
     /// See [`Repair::waits`].
@@ -306,7 +312,7 @@ impl Dispatcher {
         directory: &Directory,
         node: NodeId,
     ) -> Option<(Target, Task)> {
-        let admit = |work: &_| self.pacing.admit(now, directory, work);
+        let admit = |work: &_| self.pacing.admit(now, directory, work, Purpose::Repair);
         let repair =
             self.repair.next(now, directory, &self.assignments, &mut self.recutting, admit);
         if repair.is_some() || self.assignments.out_on(node) >= MAX_UNURGENT_PER_NODE {
@@ -329,7 +335,7 @@ impl Dispatcher {
             let settled = self.version_aged(now, SETTLED);
             self.rebalancing.next(now, directory, &self.assignments, node, settled)
         })
-        .filter(|work| self.pacing.admit(now, directory, work))
+        .filter(|work| self.pacing.admit(now, directory, work, Purpose::Balance))
     }
 
     /// Whether a compaction would only fail again for want of room. Its size is an estimate, which leaves

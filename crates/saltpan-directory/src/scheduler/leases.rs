@@ -20,6 +20,8 @@ use crate::nodes::NodeRecord;
 pub(super) const LEASE: Duration = Duration::from_secs(4);
 /// A node whose heartbeat is this late is probed.
 const LATE: Duration = Duration::from_millis(350);
+/// When more nodes than this, and than an eighth of all, are overdue at once, the leader may be what is slow.
+const FEW_OVERDUE: usize = 8;
 pub(super) const PROPOSE_AGAIN: Duration = Duration::from_millis(500);
 /// A node finds what does not fit by asking for verdicts.
 const MAX_QUEUED_GARBAGE: usize = 32_768;
@@ -62,9 +64,9 @@ struct NodeReport {
 }
 
 impl NodeReport {
-    fn has_lapsed(&self, now: Duration) -> bool {
+    fn has_lapsed(&self, now: Duration, term: Duration) -> bool {
         let is_undiallable = self.report.as_ref().is_some_and(|it| it.peers.is_undiallable);
-        self.probed.is_some() || now >= self.heard + LEASE || is_undiallable
+        self.probed.is_some() || now >= self.heard + term || is_undiallable
     }
 
     /// Everything, if it has not reported to this leader.
@@ -112,6 +114,8 @@ pub(super) struct Leases {
     last_words: BTreeMap<NodeId, LastWord>,
     /// The last pins of the nodes that have lost their leases, for as long as their versions are kept.
     lapsed_pins: BTreeMap<NodeId, BTreeSet<(Pin, u32)>>,
+    /// By the version of a lapse that has yet to be narrowed, the horizon of the node's last report.
+    last_horizons: BTreeMap<Version, Version>,
     /// Before when nothing more is to be proposed about a node.
     quiet_until: BTreeMap<NodeId, Duration>,
 }
@@ -145,6 +149,9 @@ impl Leases {
                     let was_drained = member.state == NodeState::Drained;
                     self.last_words
                         .insert(node, LastWord { membership, programs_return_by, was_drained });
+                    let lapse = directory.nodes.lapse(node);
+                    let lapse = lapse.filter(|it| it.at.0 > lease.incarnation.0);
+                    self.last_horizons.extend(lapse.map(|it| (it.at, report.horizon)));
                 }
                 self.lapsed_pins.entry(node).or_default().extend(lease.pins);
             }
@@ -217,6 +224,15 @@ impl Leases {
     pub fn poll(&mut self, now: Duration, directory: &Directory) -> Vec<Maintenance> {
         self.lapsed_pins
             .retain(|&node, _| directory.nodes.lapse(node).is_some_and(|it| it.keeps_versions));
+        self.last_horizons.retain(|&at, _| directory.arrays.absent.can_narrow(at));
+        // An overloaded leader's probes fail too, and if it hears under half, so do its heartbeats.
+        let (overdue, all) = (self.silent(now).count(), self.leases.len());
+        if overdue > FEW_OVERDUE.max(all / 8) {
+            self.leases
+                .values_mut()
+                .for_each(|it| _ = it.probed.take_if(|it| *it == Probed::Frozen));
+        }
+        let term = if overdue > FEW_OVERDUE.max(all / 2) { 2 * LEASE } else { LEASE };
         let mut maintenance = Vec::new();
         for (&node, record) in &directory.nodes.records {
             let (lease, incarnation) =
@@ -235,7 +251,7 @@ impl Leases {
                 Maintenance::Exit { node, incarnation }
             } else if lease.is_some_and(|lease| lease.probed == Some(Probed::Exited)) {
                 Maintenance::Expire { node, incarnation }
-            } else if lease.is_some_and(|it| it.has_lapsed(now)) {
+            } else if lease.is_some_and(|it| it.has_lapsed(now, term)) {
                 Maintenance::Lapse { node, incarnation }
             } else if self.drain_wait(now, directory, node, record) == Some(DrainWait::Vote) {
                 Maintenance::Drained { node, incarnation }
@@ -383,6 +399,16 @@ impl Leases {
     pub fn repair_grace(&self) -> Duration {
         let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
         reports.map(|it| it.repair_grace).min().unwrap_or(REBOOT_GRACE)
+    }
+
+    /// The horizon and the pins that the node had last reported, if this lapse still keeps more than those.
+    pub fn last_read(
+        &self,
+        node: NodeId,
+        lapsed_at: Version,
+    ) -> Option<(Version, impl Iterator<Item = Pin>)> {
+        let pins = self.lapsed_pins.get(&node)?.iter().map(|&(pin, _)| pin);
+        Some((*self.last_horizons.get(&lapsed_at)?, pins))
     }
 
     /// Nothing unless the node's last lease is known to have ended with its process.

@@ -18,7 +18,9 @@ mod rebalancing;
 mod recutting;
 mod repacking;
 mod repair;
+mod repair_share;
 mod slow_nodes;
+mod starvation;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -166,9 +168,12 @@ impl Scheduler {
             slow.handle_latency(clock, node, heartbeat.flash_latency);
             reply.peers_to_time = slow.handle_report(clock, membership, node, &heartbeat.peers);
             reply.slow_nodes = slow.named(clock);
-            if self.leases.report(node).is_some_and(|last| last.activity < heartbeat.activity) {
-                self.dispatcher.note_activity(clock);
+            if let Some(last) = self.leases.report(node) {
+                let program_bytes = heartbeat.activity.saturating_sub(last.activity);
+                let repaired_bytes = heartbeat.repaired_bytes.saturating_sub(last.repaired_bytes);
+                self.dispatcher.note_activity(clock, program_bytes, repaired_bytes);
             }
+            self.lapses.note_heard(directory, node);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
             // Programs can return only to versions that are still kept for them.
             heartbeat.programs.are_awaited &=
@@ -264,6 +269,8 @@ impl Scheduler {
     /// A collection follows at once. A commit that came between would be refused, and not told to wait.
     fn releases(&mut self, clock: Duration, directory: &Directory) -> Vec<Maintenance> {
         let mut releases = self.lapses.poll(clock, directory, &self.leases);
+        releases
+            .extend(self.lapses.poll_lost(clock, directory, |it| self.dispatcher.is_given_up(it)));
         if !releases.is_empty()
             && let Some((horizon, pins)) = self.leases.needed_versions(directory)
         {
@@ -342,6 +349,7 @@ impl Scheduler {
     pub fn annotate(&self, directory: &Directory, status: &mut DirectoryStatus) {
         let (safety, coding) = (&mut status.safety, self.leases.narrowest_reported_coding());
         safety.drains = self.leases.drains(self.clock, directory);
+        safety.overdue = self.leases.silent(self.clock).collect();
         let modes = directory.membership().drain_modes.iter();
         safety.forced = modes.filter(|it| *it.1 == DrainMode::Force).map(|it| *it.0).collect();
         safety.lacking_third_parity_bytes =

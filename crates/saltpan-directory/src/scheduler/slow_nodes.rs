@@ -10,6 +10,7 @@ use saltpan_proto::NodeId;
 use saltpan_proto::directory::{Finding, Membership, PeerReport, SLOW_FLASH_LATENCY, Slowness};
 
 use super::outliers::Outliers;
+use super::starvation::Starvation;
 
 /// A disk that serves its calls sooner than this is never named.
 const MILD_FLASH_LATENCY: Duration = Duration::from_millis(8);
@@ -47,6 +48,7 @@ pub(super) struct SlowNodes {
     timers: Outliers,
     lags_until: BTreeMap<NodeId, Duration>,
     cases: BTreeMap<NodeId, Case>,
+    starvation: Starvation,
 }
 
 impl Default for SlowNodes {
@@ -56,6 +58,7 @@ impl Default for SlowNodes {
             timers: Outliers::new(LATE_TIMERS, STOPPED_TIMERS),
             lags_until: BTreeMap::new(),
             cases: BTreeMap::new(),
+            starvation: Starvation::default(),
         }
     }
 }
@@ -98,6 +101,9 @@ impl SlowNodes {
         let instance = |node| membership.members.get(&node).map(|member| member.instance);
         self.cases.retain(|&node, case| Some(case.instance) == instance(node) && case.age(now));
         self.timers.handle_report(now, reporter, report.timer_lateness, self.lags(now, reporter));
+        let nodes = membership.members.len();
+        self.starvation.handle_report(now, reporter, report.core_wait_percent, nodes);
+        self.cases.retain(|&node, _| !self.starvation.excuses(node));
         let is_credible = !self.answers_slowly(reporter);
         let mut with_case = |node, change: &dyn Fn(&mut Case)| {
             if let Some(instance) = instance(node) {
@@ -125,7 +131,8 @@ impl SlowNodes {
 
     /// Whether a node is named for its [`Slowness::Answers`].
     pub fn answers_slowly(&self, node: NodeId) -> bool {
-        self.timers.contains(node) || self.cases.get(&node).is_some_and(Case::is_named)
+        (self.timers.contains(node) || self.cases.get(&node).is_some_and(Case::is_named))
+            && !self.starvation.excuses(node)
     }
 
     /// The nodes that are slow. A slow disk that has not reported lately counts as stalled.
@@ -136,6 +143,7 @@ impl SlowNodes {
         });
         let tried = self.cases.iter().filter(|(_, case)| case.is_named()).map(|(&node, _)| node);
         let others = tried.chain(self.timers.all(now).map(|(node, _)| node));
+        let others = others.filter(|&node| !self.starvation.excuses(node));
         disks.chain(others.map(|node| (node, Slowness::Answers))).collect()
     }
 }
@@ -318,6 +326,22 @@ mod tests {
             }
             let named = Vec::from_iter(leader.nodes.named(leader.now).into_keys());
             assert_eq!(named, Vec::from_iter(is_named.then_some(SUSPECT)));
+        }
+    }
+
+    #[test]
+    fn a_node_that_waits_for_a_core_is_named_only_if_most_others_do_not() {
+        for (own_percent, others_percent, is_named) in
+            [(90, 5, true), (5, 40, true), (90, 40, false)]
+        {
+            let mut leader = Leader::at(INHERITS_FOR);
+            for node in 0..8 {
+                let core_wait_percent =
+                    if NodeId(node) == SUSPECT { own_percent } else { others_percent };
+                leader.hear(node, PeerReport { core_wait_percent, ..<_>::default() });
+            }
+            (0..2).for_each(|node| leader.find(node, Finding::Slow));
+            assert_eq!(leader.nodes.named(leader.now).contains_key(&SUSPECT), is_named);
         }
     }
 

@@ -553,3 +553,121 @@ fn a_process_that_has_exited_keeps_what_it_last_said_that_its_programs_need() {
         assert_eq!(exited.kept_after_ms(5000), (false, false));
     }
 }
+
+/// Writes an array anew, lets the nodes report, and gives the version that has those bytes.
+fn sweep(leader: &mut Leader, array: ArrayId) -> Version {
+    leader.pool.write(array, 0..100);
+    let version = leader.pool.version();
+    leader.run_ms(300);
+    version
+}
+
+fn lapse(leader: &mut Leader, node: u32) {
+    leader.silent.insert(node);
+    let incarnation = leader.pool.incarnation(node);
+    leader.pool.must(Command::Maintenance(Maintenance::Lapse { node: NodeId(node), incarnation }));
+}
+
+#[test]
+fn each_absent_node_keeps_only_its_last_pins_and_the_versions_since_its_last_report() {
+    let mut pool = Pool::new(6);
+    let array = pool.create(spec("a", &[100]));
+    let mut leader = Leader::new(pool);
+    let pinned = sweep(&mut leader, array);
+    leader.pins = vec![(4, Pin { array, version: pinned, uid: 1 })];
+    let of_3 = sweep(&mut leader, array);
+    lapse(&mut leader, 3);
+    let [between, reported] = [(); 2].map(|()| sweep(&mut leader, array));
+    leader.silent.insert(4);
+    let unreported = sweep(&mut leader, array);
+    lapse(&mut leader, 4);
+    let later = sweep(&mut leader, array);
+    sweep(&mut leader, array);
+    let kept = |leader: &mut Leader| {
+        leader.pool.restore();
+        leader.run_ms(1000);
+        [pinned, of_3, between, reported, unreported, later]
+            .map(|version| leader.pool.map(array, version, 0..100).is_ok())
+    };
+    assert_eq!(kept(&mut leader), [true, true, false, true, true, false]);
+    leader.pool.start(3);
+    leader.silent.remove(&3);
+    assert_eq!(kept(&mut leader), [true, false, false, true, true, false]);
+    leader.pool.start(4);
+    (leader.silent, leader.pins) = Default::default();
+    assert_eq!(kept(&mut leader), [false; 6]);
+}
+
+#[test]
+fn a_node_that_crashes_again_and_again_before_its_programs_return_keeps_what_they_first_had() {
+    let mut pool = Pool::new(4);
+    let array = pool.create(spec("a", &[100]));
+    let mut leader = Leader::new(pool);
+    let pinned = sweep(&mut leader, array);
+    leader.pins = vec![(3, Pin { array, version: pinned, uid: 1 })];
+    leader.programs.are_reading = true;
+    let unread = sweep(&mut leader, array);
+    let current = sweep(&mut leader, array);
+    leader.pins.clear();
+    leader.programs.are_awaited = true;
+    for _ in 0..12 {
+        leader.pool.start(3);
+        leader.run_ms(300);
+        sweep(&mut leader, array);
+    }
+    let kept = [pinned, unread, current].map(|it| leader.pool.map(array, it, 0..100).is_ok());
+    assert_eq!(kept, [true, false, true]);
+}
+
+#[test]
+fn an_absent_node_keeps_the_version_of_a_batch_of_which_it_may_have_begun_a_part() {
+    let mut pool = Pool::new(4);
+    let array = pool.create(spec("a", &[100]));
+    let mut leader = Leader::new(pool);
+    let version = sweep(&mut leader, array);
+    let txn = leader.pool.open_batch(0);
+    (0..2).for_each(|_| _ = sweep(&mut leader, array));
+    lapse(&mut leader, 3);
+    leader.pool.must(Command::Refuse { txn });
+    leader.run_ms(2000);
+    assert!(leader.pool.map(array, version, 0..100).is_ok());
+}
+
+/// Node 0 holds a shard of an old version, which only it may be reading, and has been given up.
+fn with_unrepaired_version() -> (Leader, Pin) {
+    let mut pool = Pool::new(5);
+    let array = pool.create(spec("a", &[100]));
+    pool.write(array, 0..100);
+    let pin = Pin { array, version: pool.version(), uid: 0 };
+    let mut leader = Leader::new(pool);
+    leader.run_ms(300);
+    lapse(&mut leader, 0);
+    assert!(leader.pool.status().under_protected_bytes > 0);
+    let txn = leader.pool.lock(1, &[update(array, 0..100)]);
+    let extent = leader.pool.extent(txn, 100, 1, &[1, 2, 3]);
+    leader.pool.must(Command::Commit(leader.pool.record(txn, array, 0, &extent)));
+    leader.run_ms(20_000);
+    assert!(leader.pool.map(array, pin.version, 0..100).is_ok());
+    assert_eq!((leader.tasks.len(), leader.pool.status().under_protected_bytes), (0, 0));
+    (leader, pin)
+}
+
+#[test]
+fn what_only_an_absent_node_can_read_is_repaired_once_somebody_else_does() {
+    let (mut leader, pin) = with_unrepaired_version();
+    (leader.pins, leader.working) = (vec![(1, pin)], false);
+    leader.run_ms(500);
+    assert_eq!(leader.pool.status().under_protected_bytes, 100);
+    leader.working = true;
+    leader.run_ms(2000);
+    assert_eq!(leader.pool.status().under_protected_bytes, 0);
+}
+
+#[test]
+fn a_drain_moves_what_only_an_absent_node_can_read() {
+    let (mut leader, pin) = with_unrepaired_version();
+    leader.pool.drain(1).unwrap();
+    leader.run_ms(2000);
+    assert_eq!(leader.pool.status().held_bytes[&NodeId(1)], 0);
+    assert!(leader.pool.map(pin.array, pin.version, 0..100).is_ok());
+}

@@ -86,6 +86,7 @@ impl Leader {
             repair_grace: saltpan_proto::directory::RESTART_GRACE,
             peers: Default::default(),
             activity: 0,
+            repaired_bytes: 0,
             tasks_wanted: 2,
             tasks_done: self.done.remove(&node).unwrap_or_default(),
         }

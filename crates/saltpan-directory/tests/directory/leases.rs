@@ -450,3 +450,18 @@ fn five_directory_only_nodes_let_the_directory_outgrow_the_others_and_must_then_
     assert!(pool.drain(7).is_ok());
     assert!(matches!(pool.drain(6), Err(Error { kind: ErrorKind::NoSpace, reason: None, .. })));
 }
+
+#[test]
+fn a_leader_that_hears_few_nodes_doubts_its_probes_and_waits_longer() {
+    for (silent, down_after_ms) in [(2, 1100), (12, 4100), (30, 8100)] {
+        let mut leader = Leader::new(Pool::new(40));
+        leader.run_ms(200);
+        leader.silent.extend(0..silent);
+        leader.run_ms(800);
+        (0..silent).for_each(|node| leader.scheduler.handle_frozen(leader.now, NodeId(node)));
+        leader.run_ms(down_after_ms - 1100);
+        assert_eq!(leader.pool.state(0), NodeState::Up, "{silent}");
+        leader.run_ms(300);
+        assert_eq!(leader.pool.state(0), NodeState::Down, "{silent}");
+    }
+}

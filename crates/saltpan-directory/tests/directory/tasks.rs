@@ -304,3 +304,21 @@ fn small_copies_are_rewritten_once_and_only_when_flash_is_short() {
     assert_eq!(compactions.count(), 4);
     assert_eq!(leader.pool.directory.query(&question), Ok(Answer::Bloated(0)));
 }
+
+#[test]
+fn bytes_that_a_writer_has_locked_wait_ten_seconds_at_most_for_an_urgent_repair() {
+    let mut pool = Pool::new(6);
+    let array = pool.create(spec("a", &[200]));
+    let [_, unlocked] = [0..100, 100..200].map(|bytes| pool.write(array, bytes).id);
+    pool.lock(5, &[update(array, 0..100)]);
+    let mut leader = Leader::new(pool);
+    (0..2).for_each(|node| leader.kill(node));
+    leader.run_ms(9000);
+    let repaired = leader.tasks.iter().map(|(_, task)| match task {
+        Task::Reprotect { extents, .. } => extents[0].id,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(repaired), [unlocked]);
+    leader.run_ms(2000);
+    assert_eq!(leader.pool.status().under_protected_bytes, 0);
+}

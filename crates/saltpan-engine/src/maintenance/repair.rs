@@ -100,13 +100,17 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         on_no_room: &drop,
     };
     let mover = Mover { node, protector, extent: &extent };
-    if goal.layout.is_none()
+    let placed = if goal.layout.is_none()
         && extent.layout.spare > TOLERATED_LOSSES
         && let Some(placed) = mover.keep_wide(&leaving, goal).await
     {
-        return Ok(placed);
-    }
-    mover.replace(&leaving, goal.layout).await
+        placed
+    } else {
+        mover.replace(&leaving, goal.layout).await?
+    };
+    // The leader paces repair by this, and cannot wait for a whole step to be published.
+    node.count("repair_placed_bytes", extent.len);
+    Ok(placed)
 }
 
 /// Moves the shards of one extent.

@@ -115,7 +115,12 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
         let tasks_done = tasks.done();
         let membership = node.roster.membership();
         let is_undiallable = node.lease.is_undiallable.load(Ordering::Relaxed);
-        let peers = PeerReport { is_undiallable, ..node.roster.findings.lock().report() };
+        let core_wait_percent = node.host.metrics().counter("core_wait_percent").get() as u8;
+        let peers = PeerReport {
+            is_undiallable,
+            core_wait_percent,
+            ..node.roster.findings.lock().report()
+        };
         let findings = peers.findings.clone();
         let heartbeat = Heartbeat {
             node: node.config.node,
@@ -139,6 +144,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             activity: ACTIVITY.map(|name| node.host.metrics().counter(name).get()).iter().sum(),
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),
+            repaired_bytes: node.host.metrics().counter("repair_placed_bytes").get(),
         };
         let Ok(reply) = node.control.heartbeat(heartbeat, ANSWER_WITHIN).await else {
             backoff.wait().await;

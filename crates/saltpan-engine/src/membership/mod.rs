@@ -7,6 +7,7 @@ mod heartbeat;
 pub(crate) mod ids;
 mod job;
 pub(crate) mod lease;
+pub(crate) mod links;
 pub(crate) mod open_writes;
 mod pin_reports;
 pub(crate) mod pins;

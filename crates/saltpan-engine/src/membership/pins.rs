@@ -27,6 +27,8 @@ struct Table {
     /// Those of the low watermarks under which a user is listing arrays, to pin them next.
     listings: Counted<(u32, Version)>,
     pins: Counted<(Pin, u32)>,
+    /// The processes that have a [`Pinned`], even an empty one: a writer's gets its pins at the commit.
+    holders: Counted<u32>,
     /// Those of the pins that every collection from now on respects.
     secured: Counted<Pin>,
     /// The number of the last report, and of the last one that the leader has answered.
@@ -89,7 +91,13 @@ impl Pins {
         let held = Vec::from_iter(BTreeSet::from_iter(pins).into_iter().map(|pin| (pin, pid)));
         let mut table = self.0.lock();
         held.iter().for_each(|&pin| table.pins.add(pin));
-        Pinned { pins: self.clone(), held, is_secured: false }
+        table.holders.add(pid);
+        Pinned { pins: self.clone(), held, pid, is_secured: false }
+    }
+
+    /// The processes that have transactions or views.
+    pub fn holders(&self) -> Vec<u32> {
+        self.0.lock().holders.0.keys().copied().filter(|&pid| pid != Pin::UNCHECKED).collect()
     }
 
     /// Must come before the [report](Self::report) that it numbers.
@@ -162,6 +170,7 @@ pub(crate) struct Pinned {
     pins: Pins,
     /// In order, and each once.
     held: Vec<(Pin, u32)>,
+    pid: u32,
     is_secured: bool,
 }
 
@@ -194,6 +203,7 @@ impl Drop for Pinned {
     fn drop(&mut self) {
         let mut table = self.pins.0.lock();
         self.held.iter().for_each(|pin| table.pins.remove(pin));
+        table.holders.remove(&self.pid);
         if self.is_secured {
             self.held.iter().for_each(|(pin, _)| table.secured.remove(pin));
         }

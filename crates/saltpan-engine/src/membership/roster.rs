@@ -11,6 +11,7 @@ use saltpan_proto::{NodeId, Version};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::links::Links;
 use super::slow_nodes::SlowNodes;
 use crate::shards::placement::{Candidates, Load};
 use crate::slowness::findings::Findings;
@@ -42,6 +43,7 @@ pub(crate) struct Roster {
     pub slow_nodes: SlowNodes,
     pub waits: Mutex<Waits>,
     pub findings: Mutex<Findings>,
+    pub links: Mutex<Links>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,6 +75,7 @@ impl Roster {
             slow_nodes: SlowNodes::default(),
             waits: Mutex::default(),
             findings: Mutex::default(),
+            links: Mutex::default(),
         }
     }
 

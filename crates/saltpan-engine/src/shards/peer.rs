@@ -392,9 +392,10 @@ pub(super) async fn discard_and_wait(
 }
 
 /// What a node says of itself.
+/// It waits for a slow peer too, and a late report is not held against that.
 pub(crate) async fn report(node: &Node, peer: NodeId) -> Option<NodeReport> {
-    match call(node, peer, Lane::Urgent, &Request::Report).await {
-        Ok((Reply::Report(report), _)) => Some(report),
+    match probe(node, peer, &Request::Report).await {
+        Some(Reply::Report(report)) => Some(report),
         _ => None,
     }
 }

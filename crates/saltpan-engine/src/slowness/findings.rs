@@ -80,6 +80,7 @@ impl Findings {
         let named = self.named.iter().filter(|&(_, &why)| why == Slowness::Answers);
         PeerReport {
             is_undiallable: false,
+            core_wait_percent: 0,
             stutters: self.data_timers.stutters(),
             timer_lateness: self
                 .data_timers

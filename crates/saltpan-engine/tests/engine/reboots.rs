@@ -302,6 +302,9 @@ fn repair_yields_to_programs_unless_data_has_no_loss_to_spare() {
                 }
                 if is_busy {
                     begin(&nodes[0].engine, Intent::Read, 0..1).await.unwrap();
+                    // As the gateway counts a program's stores.
+                    let written = nodes[0].host.host().metrics().counter("program_written_bytes");
+                    written.add(2 * STRIPE_BYTES as u64);
                 }
                 sleep(Duration::from_millis(50)).await;
             }

@@ -4,7 +4,11 @@ use std::time::Duration;
 
 use saltpan_engine::{BeginRequest, Engine, Transaction};
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{Declared, Error, ErrorKind, Index, Intent, Outcome, Result, TxnId, User};
+use saltpan_proto::job::JobAttempt;
+use saltpan_proto::{
+    ArraySpec, CatalogChange, Declared, Error, ErrorKind, Index, Intent, Outcome, Result, TxnId,
+    User,
+};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -174,4 +178,64 @@ fn a_batch_that_nobody_adopts_loses_its_locks_within_ten_seconds() {
             assert_eq!(first_byte(&other.engine).await, 5);
         });
     }
+}
+
+/// Whether the version that a rank had open on the leader's node outlasts that node and the rank's attempt.
+fn is_kept_after_the_job(has_other_reader: bool, ends_first: bool) -> bool {
+    World::run(0, async |world| {
+        let (_pool, nodes) = Pool::found(world, 6, |config| config).await;
+        let lost = nodes.iter().find(|it| it.control.role().leader).unwrap();
+        let other = &nodes.iter().find(|it| !it.control.role().leader).unwrap().engine;
+        let fill = async |byte| {
+            let txn = begin(other, Intent::Write, 0..100).await.unwrap();
+            txn.write(0, &[(0, &[byte; 100])]).await.unwrap();
+            txn.commit(Duration::from_secs(9)).await.unwrap();
+        };
+        create(other, 100).await;
+        let spec = ArraySpec::of_bytes("record", &[1]);
+        other.catalog(&operator(), CatalogChange::Create { spec, mode: 0o600 }).await.unwrap();
+        fill(1).await;
+        let array = other.array("field").await.unwrap().id;
+        let request = |pid, at| BeginRequest {
+            user: user(),
+            owner: LockOwner { pid, thread: 1 },
+            ranges: vec![Declared { array, intent: Intent::Read(Index::default()) }],
+            at,
+            batch: None,
+            may_defer_lock: false,
+        };
+        let version = other.begin(request(1, None)).await.unwrap().version();
+        let attempt = JobAttempt { record: other.array("record").await.unwrap().id, version };
+        let _member = lost.engine.join_attempt(7, attempt);
+        let mut views = vec![lost.engine.begin(request(7, None)).await.unwrap()];
+        sleep(Duration::from_secs(5)).await;
+        if has_other_reader {
+            views.push(lost.engine.begin(request(8, None)).await.unwrap());
+        }
+        let end_attempt = async || {
+            let (name, attrs) = ("record".into(), "{}".into());
+            let change = CatalogChange::SetAttrs { name, attrs, replacing: None };
+            other.catalog(&operator(), change).await.unwrap();
+            sleep(Duration::from_secs(3)).await;
+        };
+        let held_bytes =
+            async || -> u64 { other.status().await.directory.unwrap().held_bytes.values().sum() };
+        if ends_first {
+            end_attempt().await;
+        }
+        lost.host.kill();
+        sleep(Duration::from_secs(8)).await;
+        fill(2).await;
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(held_bytes().await, 600);
+        end_attempt().await;
+        held_bytes().await == 600
+    })
+}
+
+#[test]
+fn the_end_of_a_jobs_attempt_frees_a_lost_nodes_versions_only_if_nobody_else_can_have_had_them() {
+    assert!(!is_kept_after_the_job(false, false));
+    assert!(is_kept_after_the_job(true, false), "another program began just before the crash");
+    assert!(is_kept_after_the_job(false, true), "the reader had outlived its attempt");
 }

@@ -378,3 +378,48 @@ fn nodes_that_cannot_be_dialled_are_down_and_repaired_until_they_can_be() {
         assert!(nodes.iter().all(|node| node.engine.check_diallable().is_ok()));
     });
 }
+
+/// The peers that each node says that it cannot reach, if any, as `asked` learns it.
+async fn unreachable(asked: &Node) -> Vec<(usize, Vec<usize>)> {
+    let reports = asked.engine.status().await.nodes.into_iter().map(|it| it.report);
+    let peers = reports.map(|it| it.unwrap_or_default().unreachable);
+    let peers = peers.map(|it| Vec::from_iter(it.iter().map(|id| id.0 as usize)));
+    peers.enumerate().filter(|(_, peers)| !peers.is_empty()).collect()
+}
+
+#[test]
+fn both_ends_report_a_cut_link_in_an_idle_pool_and_nobody_reports_a_dead_node() {
+    World::run(0, async |world| {
+        let (pool, nodes) = found(world, 8).await;
+        nodes.iter().for_each(|it| it.host.host().spawn(it.engine.clone().check_links()));
+        let asked = &nodes[leader(&nodes)];
+        let others = Vec::from_iter((0..8).filter(|&it| it != leader(&nodes)));
+        let [one, other, dead] = [others[0], others[3], others[5]];
+        nodes[dead].host.kill();
+        for _ in 0..20 {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(unreachable(asked).await, []);
+        }
+        pool.cut(one, other);
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(unreachable(asked).await, [(one, vec![other]), (other, vec![one])]);
+        pool.heal();
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(unreachable(asked).await, []);
+    });
+}
+
+#[test]
+fn status_tells_a_node_that_the_leader_hears_from_one_that_is_frozen() {
+    World::run(0, async |world| {
+        let (pool, nodes) = found(world, 8).await;
+        let others = Vec::from_iter((0..8).filter(|&it| !nodes[it].control.role().voter));
+        let [asked, heard, frozen] = others[..].try_into().unwrap();
+        pool.cut(asked, heard);
+        nodes[frozen].host.pause();
+        let status = nodes[asked].engine.status().await;
+        let missing = status.nodes.iter().filter(|it| it.report.is_none());
+        let missing = Vec::from_iter(missing.map(|it| (it.id.0 as usize, it.is_late)));
+        assert_eq!(missing, [(heard, true), (frozen, false)]);
+    });
+}

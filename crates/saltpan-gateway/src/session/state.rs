@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use saltpan_engine::AttemptMember;
 use saltpan_engine::CachedBlocks;
+use saltpan_proto::job::JobAttempt;
 use saltpan_proto::local::ToProgram;
 use saltpan_proto::share::Limit;
 use saltpan_proto::status::Dependant;
@@ -53,7 +55,7 @@ pub(super) struct Session {
     pub program: Program,
     pub attachment: Attachment,
     pub account: Arc<Account>,
-    enrolment: OnceLock<Enrolment>,
+    enrolment: OnceLock<(Enrolment, Option<AttemptMember>)>,
     pub mapped: MappedSlots,
     pub tickets: Tickets,
     pub passing: PassingSnapshots,
@@ -130,10 +132,13 @@ impl Session {
     }
 
     /// Takes the program's word for its job and its command, once.
-    pub fn identify(&self, labels: (Option<String>, String)) {
+    pub fn identify(&self, labels: (Option<String>, String), attempt: Option<JobAttempt>) {
         let connection = (self.attachment.number, self.account.clone());
         let process = (self.user.uid, self.pid);
-        self.enrolment.get_or_init(|| self.gateway.jobs.enrol(connection, process, labels));
+        self.enrolment.get_or_init(|| {
+            let member = attempt.and_then(|it| self.gateway.engine.join_attempt(self.pid, it));
+            (self.gateway.jobs.enrol(connection, process, labels), member)
+        });
     }
 
     pub fn allowance(&self) -> u32 {

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{DrainMode, JointCommit, JointLock, Pin};
+use crate::job::JobAttempt;
 use crate::{
     ArrayId, Axis, CatalogChange, Committed, Declared, Expected, Extent, Grid, Incarnation, Index,
     NodeId, Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
@@ -102,6 +103,9 @@ pub enum Command {
         fresh_id: ArrayId,
         expected: Vec<Expected>,
     },
+    /// Until the next of these, every program that has a transaction or a view on the node belongs to this
+    /// `attempt`, if any. One with a lower `sequence` than the incarnation's last is ignored.
+    Readers { node: NodeId, incarnation: Incarnation, sequence: u64, attempt: Option<JobAttempt> },
 }
 
 impl Command {
@@ -179,6 +183,17 @@ pub enum Maintenance {
     /// confirmed commits. Versions go on from `clock`, which grows faster than any log. Only the first
     /// for that term counts.
     ForceRecovery { after_term: u64, after_index: u64, clock: Version },
+    /// The node's last report before this lapse had this `horizon`, and `pins` on the epochs that start at
+    /// these versions. No other older version is kept for that lapse.
+    NarrowLapse {
+        node: NodeId,
+        lapsed_at: Version,
+        horizon: Version,
+        pins: Vec<(ArrayId, Version)>,
+    },
+    /// Keeps no versions for those of a node's lapses whose readers' attempt has ended. If the node has its
+    /// lease, forgets that its present readers are of such an attempt, since they have outlived it.
+    EndAttempts { node: NodeId },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

@@ -133,12 +133,16 @@ pub struct Heartbeat {
     pub repair_grace: Duration,
     /// How well it and its peers reach each other.
     pub peers: PeerReport,
-    /// Counts what its programs have done. While that grows on any node, background work yields.
+    /// Counts the bytes that its programs have moved, and their begins. While that grows on any node,
+    /// background work yields.
     pub activity: u64,
     /// How many more tasks it would take now.
     pub tasks_wanted: u32,
     /// The numbers of the tasks that it has finished or given up since its last answered heartbeat.
     pub tasks_done: Vec<u64>,
+    /// Counts the bytes of the extents whose shards its tasks have placed.
+    #[serde(default)]
+    pub repaired_bytes: u64,
 }
 
 /// The leader's answer.
@@ -166,7 +170,8 @@ pub struct HeartbeatReply {
     pub most_extent_bytes: Option<u64>,
     /// The memory that the directory has left until it is half full, for each node with a lease.
     pub spare_directory_bytes: u64,
-    /// Tasks need not yield: no program is at work, or some data has no loss to spare.
+    /// Tasks need not yield: no program is at work, some data has no loss to spare, or repair needs all
+    /// that it can get to have its share.
     pub is_full_speed: bool,
     /// Background work, each with a number.
     pub tasks: Vec<(u64, Task)>,

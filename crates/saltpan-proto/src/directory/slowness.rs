@@ -44,4 +44,7 @@ pub struct PeerReport {
     pub findings: Vec<(NodeId, Finding)>,
     /// The nodes that a leader last named for their [`Slowness::Answers`]. A new leader starts from these.
     pub named: Vec<NodeId>,
+    /// The share of the last second for which one of its threads was waiting for a core.
+    #[serde(default)]
+    pub core_wait_percent: u8,
 }
