@@ -134,6 +134,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [memory-budget](memory-budget.md) | How do a node and its programs share one cap? |
 | [read-path](read-path.md) | How does a block get from flash to a program with the least work? Why was one sweep slow? |
 | [reads-in-place](reads-in-place.md) | Which copies does a cold read need? Why is there one cache on flash? Where do a stand-in's hits go? |
+| [passing-blocks](passing-blocks.md) | How does a sweep of compressed data get huge pages and deep read-ahead on a small node? |
+| [resident-size](resident-size.md) | How does a program that is killed by its resident size sweep a larger cache? |
 | [eviction](eviction.md) | What is evicted, when LRU hits nothing? |
 | [random-reads](random-reads.md) | What should the cache keep when reads come in no order? |
 | [pooled-memory](pooled-memory.md) | How does a job use the memory of idle nodes? |

@@ -45,6 +45,15 @@ def has_a_worker() -> bool:
     return False
 
 
+def keep_within_memory_limit() -> None:
+    """Have views keep to a part of a worker's limit, since Dask counts the cache that they map."""
+    with contextlib.suppress(AttributeError, KeyError):
+        workers = list(sys.modules["distributed"].Worker._instances)
+        limits = [each.memory_manager.memory_limit for each in workers]
+        if any(limits) and _is_only_a_worker():
+            _native.set_resident_limit(min(int(limit) for limit in limits if limit))
+
+
 def is_in_a_task() -> bool:
     """Whether this thread runs a task that Dask may give up, and run again elsewhere."""
     worker = current_worker()

@@ -57,6 +57,7 @@ def connect(dir: str | os.PathLike[str] | None = None, node: int | None = None) 
     pool = Pool(None if dir is None else os.path.abspath(dir), node)
     _connected[pool.id] = pool
     _dask.follow_threads()
+    _dask.keep_within_memory_limit()
     return pool
 
 
@@ -444,6 +445,7 @@ def _all_arrays(listing: _native.Listing) -> list[_native.ArrayInfo]:
 def _attach(id: str, dir: str | None) -> Pool:
     """What a pickled pool becomes in this process."""
     _dask.follow_threads()
+    _dask.keep_within_memory_limit()
     # A scheduler only passes it on, and its machine need have no node.
     if id not in _connected and _dask.is_in_a_scheduler():
         return _Unattached(id, dir)

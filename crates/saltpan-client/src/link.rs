@@ -271,6 +271,14 @@ impl Link {
         }
     }
 
+    /// Likewise, but it goes out with the next [`Self::flush`] or other message.
+    pub(crate) fn tell_later(&self, message: &ToNode) {
+        let mut outbox = lock(&self.outbox);
+        if self.check().is_ok() {
+            let _ = wire::put_frame(&mut outbox.unsent, message);
+        }
+    }
+
     /// Queues a call, which goes out with the next [`Self::flush`] or other message. `answered`
     /// runs exactly once, on any thread, and must not block.
     pub(crate) fn queue(

@@ -74,6 +74,11 @@ impl<T> Cache<T> {
         self.capacity_bytes = capacity_bytes;
     }
 
+    /// Its size.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.capacity_bytes
+    }
+
     /// Evicts one block if the cache is over its size.
     pub fn poll_eviction(&mut self, now: Duration) -> Option<T> {
         let (cost, id) = (self.bytes > self.capacity_bytes).then(|| self.victim(now))??;

@@ -200,6 +200,16 @@ impl ReusePredictor {
             || (self.is_open() && self.sweeps_left() > 0)
     }
 
+    /// Whether a stream follows the leading one, and so reads each block again within the pass.
+    pub fn has_trailing_stream(&self) -> bool {
+        self.lag_ticks > 0
+    }
+
+    /// Whether its blocks have new contents in each pass, as those of a time-stepping model do.
+    pub fn is_rewritten(&self) -> bool {
+        self.stability < 0
+    }
+
     /// How long a pass takes, at the pace so far.
     pub fn period(&self) -> Duration {
         self.duration_of(self.period_ticks)

@@ -10,6 +10,7 @@
 mod budget;
 mod credit;
 mod forecast;
+mod habits;
 mod nest;
 mod policy;
 mod predictor;

@@ -7,6 +7,7 @@ use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 use crate::budget::{Budget, Room, Want};
 use crate::credit::Credit;
 use crate::forecast::Forecast;
+use crate::habits::Habits;
 use crate::nest::Heading;
 use crate::predictor::Predictor;
 use crate::residency::{PageSet, PageSetId, Runs, State};
@@ -39,6 +40,7 @@ pub struct Policy {
     room: Room,
     views: Views,
     predictor: Predictor,
+    habits: Habits,
     /// Counts faults, and the last at which a page set had to make room.
     now: u64,
     full_at: Option<u64>,
@@ -50,8 +52,8 @@ impl Policy {
     /// For a connection with no views yet.
     pub fn new(budget: Budget, room: Room) -> Self {
         let views = Views::new(Credit::new(budget.keep_bytes));
-        let (predictor, now, full_at, last_sweep_bytes) = Default::default();
-        Self { budget, room, views, predictor, now, full_at, last_sweep_bytes }
+        let (predictor, habits, now, full_at, last_sweep_bytes) = Default::default();
+        Self { budget, room, views, predictor, habits, now, full_at, last_sweep_bytes }
     }
 
     /// Takes in a new view.
@@ -76,6 +78,7 @@ impl Policy {
     pub fn handle_end(&mut self, id: ViewId) {
         self.views.pass(id, self.predictor.forget(id));
         let view = self.views.get(id);
+        self.habits.learn(view);
         (view.has_ended, view.reuse_bytes, view.unsent_share_bytes) = (true, 0, u64::MAX);
         if !view.is_small() {
             (view.trail_bytes, self.last_sweep_bytes) =
@@ -91,7 +94,7 @@ impl Policy {
     /// Forgets a view and its page sets.
     pub fn handle_close(&mut self, id: ViewId) {
         self.predictor.forget(id);
-        self.views.all.remove(&id);
+        self.views.all.remove(&id).filter(|it| !it.has_ended).inspect(|it| self.habits.learn(it));
     }
 
     /// Takes in that all of a view is better kept, if it fits.
@@ -150,6 +153,9 @@ impl Policy {
             return self.handle_demand(id, &access.bytes);
         }
         self.now += 1;
+        let begun = self.begin_sweep(id, access);
+        let view = self.views.get(id);
+        view.note_fault(access.thread);
         view.handle_miss(offset);
         let announced = view.forecast.advance(offset, self.room.bytes / 4, &view.info.offsets);
         if !announced.is_empty() {
@@ -158,11 +164,9 @@ impl Policy {
             return self.views.pass(id, given);
         }
         let is_mapped = |offset| view.held.is_given(offset);
-        let continued = self.predictor.take_continued(
-            (id, access.thread, offset),
-            &mut view.strides,
-            is_mapped,
-        );
+        let continued = begun.or_else(|| {
+            self.predictor.take_continued((id, access.thread, offset), &mut view.strides, is_mapped)
+        });
         let pages = view.around(&access.bytes, PAGE_BYTES);
         self.earn(id, pages.clone(), pages.end - pages.start);
         let advanced = continued.and_then(|(stream, to)| self.advance(stream, to, access));
@@ -170,6 +174,39 @@ impl Policy {
         self.handle_demand(id, &access.bytes);
         for (view, left) in self.predictor.put(stream, self.now) {
             self.views.pass(view, left);
+        }
+    }
+
+    /// Takes in a fault that may be a thread's first in a new view, or its return to the start of one that
+    /// it has swept. Returns the sweep that this is taken to begin, if any.
+    fn begin_sweep(&mut self, id: ViewId, access: &Access) -> Option<(Stream, Heading)> {
+        let view = &self.views.all[&id];
+        let (is_near_start, start) =
+            (view.is_near_start(access.bytes.start), view.info.offsets.start);
+        if !view.has_faulted() {
+            self.release_swept_views(access.thread);
+        } else if is_near_start && view.is_done_with(access.thread) {
+            self.habits.learn(view);
+            self.views.pass(id, self.predictor.forget(id));
+        } else {
+            return None;
+        }
+        let view = self.views.get(id);
+        (is_near_start && self.habits.expects_sweep(view)).then(|| {
+            view.strides.remember_extent(1, view.bytes() as i64);
+            let stream = Stream::new(id, access.thread, &(start..start + 1), true);
+            (stream, Heading { level: 0, backwards: false })
+        })
+    }
+
+    /// The views that a thread has done with keep nothing, until their next fault.
+    fn release_swept_views(&mut self, thread: u32) {
+        let is_done = |view: &View| view.is_done_with(thread) && view.reuse_bytes == 0;
+        let done = self.views.all.iter().filter(|(_, view)| is_done(view));
+        for id in Vec::from_iter(done.map(|(&id, _)| id)) {
+            self.views.pass(id, self.predictor.forget(id));
+            self.habits.learn(self.views.get(id));
+            self.views.get(id).trail_bytes = 0;
         }
     }
 
@@ -233,10 +270,11 @@ impl Policy {
         let spare_bytes = self.room.bytes.saturating_sub(kept_bytes).max(self.room.bytes / 4);
         let share_bytes = spare_bytes.min(credit_bytes / 2);
         let (window_bytes, ahead_bytes) = self.wanted_bytes(&stream, level, access.is_remote);
+        let readers = 1 + self.predictor.active(self.now).filter(|it| it.is_remote).count() as u64;
         let view = &self.views.all[&id];
         let reach = Reach {
             window_bytes: window_bytes.min(most_bytes),
-            ahead_bytes: ahead_bytes.min(share_bytes / streams),
+            ahead_bytes: ahead_bytes.min(share_bytes / streams.min(readers)),
             last_extent: view.strides.last_extent(stride),
         };
         let offsets = view.info.offsets.clone();
@@ -244,6 +282,7 @@ impl Policy {
         if let ([window], true) = (&mut runs[..], is_sweep && afforded_bytes >= BLOCK_BYTES) {
             view.end_on_huge_page(window, heading.backwards);
         }
+        let swept = runs.first().filter(|_| is_sweep).cloned();
         let ground = if is_sweep && !is_lost { Ground::Trusted } else { Ground::Probed };
         stream.current = self.give(id, offset, runs, ground);
         stream.probes = self.probes_in(id, &stream.current);
@@ -251,7 +290,17 @@ impl Policy {
         let free_bytes =
             |views: &Views| share_bytes.saturating_sub(views.sum(|it| it.held.guess_bytes));
         while let Some(runs) = stream.guess(reach, free_bytes(&self.views), &offsets) {
-            self.views.fetch(id, runs, State::Guess(self.now), ground);
+            let guesses = self.views.fetch(id, runs, State::Guess(self.now), ground);
+            let postponed = guesses.into_iter().filter(|_| swept.is_some());
+            self.views.actions.extend(postponed.map(|it| Action::Postpone(id, it)));
+        }
+        if let Some(window) = swept {
+            let view = self.views.get(id);
+            view.note_swept(&window, stream.origin);
+            let next = view.window_after(&window, reach.window_bytes, heading.backwards);
+            let near =
+                Vec::from_iter(self.page_sets_in(id, next).map(|it| Action::Hasten(id, it.1)));
+            self.views.actions.extend(near);
         }
         let past_bytes = stream.nest.extent(level).max(stream.expected) as u64 * index_bytes;
         stream.wanted_bytes =
@@ -387,6 +436,11 @@ impl Policy {
     /// Whether a view is small, and kept whole as a matter of course.
     pub fn is_resident(&self, id: ViewId) -> bool {
         self.views.all[&id].is_small() && self.views.all[&id].is_kept_whole()
+    }
+
+    /// Whether a view keeps every block that it is given.
+    pub fn is_kept_whole(&self, id: ViewId) -> bool {
+        self.views.all[&id].is_kept_whole()
     }
 
     /// For a large view of which all is to be kept: whether there is room for that.

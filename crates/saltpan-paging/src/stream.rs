@@ -15,7 +15,7 @@ use crate::residency::{PageSetId, Runs};
 /// A stream of no more rows than this is a sweep, or the few sweeps of a stencil.
 pub(crate) const FEW_ROWS: u64 = 8;
 /// The most that a sweep skips, and comes back to.
-const MOST_SKIPPED_BYTES: i64 = 2 * BLOCK_BYTES as i64;
+pub(crate) const MOST_SKIPPED_BYTES: i64 = 2 * BLOCK_BYTES as i64;
 /// A thread is believed to want one more index for every so many that it has been through.
 const HISTORY_PER_GUESS: i64 = 3;
 

@@ -14,7 +14,7 @@ use crate::forecast::Forecast;
 use crate::nest::Nest;
 use crate::predictor::Strides;
 use crate::residency::{PageSet, Residency};
-use crate::stream::{FEW_ROWS, Stream};
+use crate::stream::{FEW_ROWS, MOST_SKIPPED_BYTES, Stream};
 
 /// Views of up to this many blocks are resident from the start, and stay so while there is room.
 pub const RESIDENT_BLOCKS: u64 = 9;
@@ -30,6 +30,9 @@ const SLOW_STRAYS: u64 = 30_000;
 
 /// Numbers a connection's views. Later ones are higher.
 pub type ViewId = u64;
+
+/// A view's kind and size.
+pub(crate) type Likeness = (ViewKind, u64);
 
 /// What becomes of a view's stores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +86,12 @@ pub(crate) struct View {
     pub reuse_bytes: u64,
     pub has_room_for_reuse: bool,
     pub has_ended: bool,
+    /// The thread of its first fault, and whether any other has had one.
+    threads: Option<(u32, bool)>,
+    /// Its last fault was given the end of it.
+    is_swept_to_end: bool,
+    /// A sweep has gone from its start to its end.
+    was_swept: bool,
     /// Its share of what end calls can send, if that is less than all of it.
     pub unsent_share_bytes: u64,
     /// By how many its faults that continued no stream outnumber the others.
@@ -120,6 +129,9 @@ impl View {
             reuse_bytes: 0,
             has_room_for_reuse: false,
             has_ended: false,
+            threads: None,
+            is_swept_to_end: false,
+            was_swept: false,
             unsent_share_bytes: u64::MAX,
             strays: 0,
             lost_strays: 0,
@@ -197,6 +209,56 @@ impl View {
                 false => window.end = (edge + BLOCK_BYTES).min(self.info.offsets.end),
             }
         }
+    }
+
+    /// The window of a sweep that follows the one that was `shown`.
+    pub fn window_after(&self, shown: &Range<u64>, bytes: u64, backwards: bool) -> Range<u64> {
+        let mut next = match backwards {
+            true => shown.start.saturating_sub(bytes)..shown.start,
+            false => shown.end..shown.end + bytes,
+        };
+        next = self.around(&next, BLOCK_BYTES);
+        self.end_on_huge_page(&mut next, backwards);
+        next
+    }
+
+    pub fn has_faulted(&self) -> bool {
+        self.threads.is_some()
+    }
+
+    pub fn note_fault(&mut self, thread: u32) {
+        let (first, has_others) = self.threads.get_or_insert((thread, false));
+        (*has_others, self.is_swept_to_end) = (*has_others || *first != thread, false);
+    }
+
+    /// Takes in the window that a sweep has been given, and where that began.
+    pub fn note_swept(&mut self, window: &Range<u64>, origin: u64) {
+        self.is_swept_to_end = window.end == self.info.offsets.end;
+        self.was_swept |= self.is_swept_to_end && self.is_near_start(origin);
+    }
+
+    /// Whether a sweep that begins at the view's start may have its first fault at an offset. That of a
+    /// stencil is in its second row.
+    pub fn is_near_start(&self, offset: u64) -> bool {
+        offset - self.info.offsets.start < MOST_SKIPPED_BYTES as u64
+    }
+
+    /// If the program has used it: whether that was to sweep it from start to end.
+    pub fn was_swept(&self) -> Option<bool> {
+        self.has_faulted().then_some(self.was_swept)
+    }
+
+    /// What the views of a program's steps have in common.
+    pub fn likeness(&self) -> Likeness {
+        (self.info.kind, self.info.offsets.end - self.info.offsets.start)
+    }
+
+    /// Whether a thread has been through it to the end, alone, and has never come back to any of it.
+    pub fn is_done_with(&self, thread: u32) -> bool {
+        self.is_swept_to_end
+            && self.threads == Some((thread, false))
+            && self.keep_bytes() < SHORTEST_TRAIL_BYTES + BLOCK_BYTES
+            && !self.is_small()
     }
 
     /// Some runs that it is about to be given. If patches are likely to reach all of it, and it

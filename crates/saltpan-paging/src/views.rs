@@ -21,6 +21,11 @@ pub enum Action {
     Fetch(ViewId, PageSetId, Runs),
     /// Let the program have a page set, as soon as it has come.
     Show(ViewId, PageSetId),
+    /// The program has a whole window to go through before it reaches a page set that was just asked for.
+    /// Until then, that may stay compressed.
+    Postpone(ViewId, PageSetId),
+    /// It is in the next window now.
+    Hasten(ViewId, PageSetId),
 }
 
 /// On what ground some runs are fetched.

@@ -53,7 +53,7 @@ pub const ARENA_BYTES: u64 = 1 << 40;
 /// Two slots can share a huge page, of this size.
 pub const HUGE_PAGE_BYTES: u64 = 2 * BLOCK_BYTES;
 
-/// A node with less memory uses no huge pages, of which some are always half empty.
+/// A node with less memory keeps no cached blocks in huge pages, of which some are always half empty.
 pub const LEAST_NODE_FOR_HUGE_PAGES: u64 = 1 << 30;
 
 /// A connection may take so many slots without asking the node to make room for them.
@@ -143,6 +143,7 @@ pub enum ToNode {
     /// Answered by one [`ToProgram::Reply`] with the same `id`, in any order.
     Call { id: u64, call: Call },
     /// Gives up on a call that waits (`Begin`, `WaitForChange`, `Drain`). It is still answered.
+    /// For a block that is needed [`Need::Later`], this ends the wait: it is needed soon.
     Cancel { id: u64 },
     /// These cache slots are no longer mapped. One for each [`Reply::Pinned`].
     Unpin { slots: Vec<u32> },
@@ -326,6 +327,21 @@ pub enum Call {
     StoreExternal { range: RangeRef, start: u64, table: Box<ChunkTable>, sample: Option<Sample> },
     /// Counts the committed bytes that lie in files, and if it `fetches` stages them. Answers `Staged`.
     Stage { range: RangeRef, packed: Range<u64>, fetches: bool },
+    /// Like `Pin`, for a view that will not keep the block. If the cache could not keep it decoded
+    /// either, it is decoded into a slot that is used again as soon as it is unpinned.
+    PinPassing { range: RangeRef, block: u64, need: Need },
+}
+
+/// When a program will read a block that it pins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Need {
+    /// It is waiting for it.
+    Now,
+    /// It is a guess, and may be `Declined`.
+    Soon,
+    /// Likewise. The node may fetch it and keep it compressed, and answer only after a
+    /// [`ToNode::Cancel`] or a short while.
+    Later,
 }
 
 /// A range that a program had before its node restarted.

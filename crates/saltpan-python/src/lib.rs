@@ -34,6 +34,11 @@ fn may_be_repeated_by_dask() -> bool {
 }
 
 #[pyfunction]
+fn set_resident_limit(bytes: u64) {
+    saltpan_client::set_resident_limit(bytes);
+}
+
+#[pyfunction]
 fn default_mode() -> u16 {
     saltpan_client::default_mode()
 }
@@ -68,6 +73,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(call::silent_peers, module)?)?;
     module.add_function(wrap_pyfunction!(check_not_staged, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
+    module.add_function(wrap_pyfunction!(set_resident_limit, module)?)?;
     module.add_function(wrap_pyfunction!(may_be_repeated_by_dask, module)?)?;
     module.add_function(wrap_pyfunction!(view::set_array_method, module)?)?;
     module.add_function(wrap_pyfunction!(export::deflate, module)?)?;

@@ -173,18 +173,17 @@ impl Backing {
             hints: self.hints,
             kind,
             grain_bytes: self.grain_bytes,
-            huge_page_lead: self.huge_page_lead(),
+            huge_page_lead: Some(self.huge_page_lead()),
         }
     }
 
-    fn huge_page_lead(&self) -> Option<u64> {
-        let lead = (self.span.addresses().start as u64 - self.pages().start) % HUGE_PAGE_BYTES;
-        (self.link().memory.has_huge_cache() || self.is_writable()).then_some(lead)
+    fn huge_page_lead(&self) -> u64 {
+        (self.span.addresses().start as u64 - self.pages().start) % HUGE_PAGE_BYTES
     }
 
     /// Some offsets, rounded out to the huge pages that they may lie in.
     pub(super) fn huge_pages_of(&self, offsets: &Range<u64>) -> Range<u64> {
-        let Some(lead) = self.huge_page_lead() else { return offsets.clone() };
+        let lead = self.huge_page_lead();
         offsets.start.saturating_sub((lead + offsets.start) % HUGE_PAGE_BYTES)
             ..(lead + offsets.end).next_multiple_of(HUGE_PAGE_BYTES) - lead
     }

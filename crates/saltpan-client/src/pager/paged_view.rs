@@ -11,7 +11,7 @@ use saltpan_proto::local::{Reply, ToNode};
 
 use super::backing::{Backing, InSlot, must};
 use super::fault_around::FaultAround;
-use super::held_pages::{self, Contents, HeldPages};
+use super::held_pages::{self, Asking, Contents, HeldPages};
 use super::hold::Hold;
 use super::joins::Joins;
 use super::{PinUser, parallel};
@@ -56,6 +56,8 @@ pub(super) struct PagedView {
     pub(super) around: FaultAround,
     /// The batches that are wanted and have come, but are not shown yet.
     pub(super) ready: BTreeSet<PageSetId>,
+    /// The loads that the node may be putting off, each with its call.
+    postponed: BTreeMap<PageSetId, u64>,
     /// Blocks that were mapped and have no page-table entries yet.
     bare: Vec<PageSetId>,
     /// Blocks that have lost pieces, and whose page tables may be empty.
@@ -79,6 +81,7 @@ impl PagedView {
             batches,
             usage,
             ready,
+            postponed: BTreeMap::new(),
             bare,
             vacated,
             pins,
@@ -119,11 +122,9 @@ impl PagedView {
 
     /// Adds a block that the node has pinned already, to be shown.
     pub(super) fn add_cached(&mut self, id: PageSetId, block: Range<u64>, slot: u32) {
-        let (runs, contents) = (vec![block], Contents::Cached(slot));
-        self.batches.insert(
-            id,
-            HeldPages { runs, is_block: true, contents, is_wanted: true, is_shown: false },
-        );
+        let (batch, contents) =
+            (HeldPages::new(&self.backing, vec![block]), Contents::Cached(slot));
+        self.batches.insert(id, HeldPages { contents, is_wanted: true, ..batch });
         self.usage.blocks += BLOCK_BYTES;
         self.usage.cached += BLOCK_BYTES;
         self.ready.insert(id);
@@ -145,18 +146,38 @@ impl PagedView {
             batch.is_wanted = true;
             self.ready.extend(batch.has_arrived().then_some(id));
         }
+        self.hasten(id);
+    }
+
+    /// Lets the node keep a queued batch compressed, until it is [hastened](Self::hasten).
+    pub(super) fn postpone(&mut self, id: PageSetId) {
+        self.batches.entry(id).and_modify(|batch| batch.is_postponed = true);
+    }
+
+    /// Has the node answer for a batch as soon as it can, once the link is flushed.
+    pub(super) fn hasten(&mut self, id: PageSetId) {
+        self.batches.entry(id).and_modify(|batch| batch.is_postponed = false);
+        if let Some(id) = self.postponed.remove(&id) {
+            self.backing.link().tell_later(&ToNode::Cancel { id });
+        }
+    }
+
+    /// How many of its loads the node may be putting off.
+    pub(super) fn postponed_loads(&self) -> usize {
+        self.postponed.len()
     }
 
     /// Starts to get a queued batch. One that fails is forgotten.
     pub(super) fn load(
         &mut self,
         id: PageSetId,
-        ahead: bool,
+        asking: Asking,
         unmade: &mut Vec<UnmadePage>,
     ) -> Result<(), (Runs, crate::Error)> {
         let batch = self.batches.get_mut(&id).expect("it is queued");
-        if let Err(error) = batch.load(&self.backing, id, ahead, unmade) {
-            return Err((self.remove(id).runs, error));
+        match batch.load(&self.backing, id, asking, unmade) {
+            Ok(postponed) => self.postponed.extend(postponed.map(|call| (id, call))),
+            Err(error) => return Err((self.remove(id).runs, error)),
         }
         *if batch.is_block { &mut self.usage.blocks } else { &mut self.usage.pieces } +=
             batch.bytes();
@@ -171,6 +192,7 @@ impl PagedView {
         reply: Result<Reply>,
         slot: Option<Slot>,
     ) -> Result<(), (Runs, Option<crate::Error>)> {
+        self.postponed.remove(&id);
         let batch = self.batches.get_mut(&id).expect("a batch stays until it is answered");
         match reply.and_then(|reply| batch.handle_loaded(&mut self.backing, reply, slot)) {
             Ok(true) => {
@@ -580,7 +602,9 @@ impl PagedView {
         self.depopulate(&mapped);
         let Backing { span, range, .. } = self.backing;
         drop(span);
+        self.postponed.values().for_each(|&id| range.txn.link.tell_later(&ToNode::Cancel { id }));
         unpin_cached(&range.txn.link, self.batches.values());
+        range.txn.link.flush();
     }
 }
 
@@ -614,6 +638,7 @@ fn store_blocks(backing: &mut Backing, batches: &mut [HeldPages], is_writing: bo
     }
 }
 
+/// The node hears of it once the link is flushed.
 fn unpin_cached<'a>(
     link: &crate::link::Link,
     batches: impl Iterator<Item = &'a HeldPages> + Clone,
@@ -627,9 +652,9 @@ fn unpin_cached<'a>(
     };
     let (used, unused) = (cached(true), cached(false));
     if !used.is_empty() {
-        link.tell(&ToNode::Unpin { slots: used });
+        link.tell_later(&ToNode::Unpin { slots: used });
     }
     if !unused.is_empty() {
-        link.tell(&ToNode::UnpinUnused { slots: unused });
+        link.tell_later(&ToNode::UnpinUnused { slots: unused });
     }
 }

@@ -16,7 +16,7 @@ use super::allowance::Allowance;
 use super::backing::Backing;
 use super::event::Event;
 use super::fault_around::Probe;
-use super::held_pages::Contents;
+use super::held_pages::{Asking, Contents};
 use super::load_control::LoadControl;
 use super::paged_view::PagedView;
 use super::parallel;
@@ -65,6 +65,8 @@ pub(super) struct Server {
     loads: BTreeMap<PageSetId, u64>,
     /// The views that have more to store than they may at once.
     backed_up: BTreeSet<ViewId>,
+    /// The batches whose threads are a window away, until the node has been told.
+    near: Vec<(ViewId, PageSetId)>,
     /// In order of arrival.
     waiters: Vec<Waiter>,
     /// Likewise.
@@ -93,6 +95,7 @@ impl Server {
             queue,
             loads,
             backed_up,
+            near: Vec::new(),
             waiters,
             pin_queue: VecDeque::new(),
             threads,
@@ -115,15 +118,21 @@ impl Server {
                 self.handle(event);
             }
             pause = self.step().into_iter().chain(self.reattachment.poll_timeout()).min();
+            self.link.flush();
         }
+    }
+
+    /// How many loads the node will answer without a further word.
+    fn due_loads(&self) -> usize {
+        self.loads.len() - self.views.values().map(PagedView::postponed_loads).sum::<usize>()
     }
 
     /// Waking the link's thread and then this one takes about as long as flash does. So after a lone
     /// read of a page, this thread watches for the answer itself, and then for the next fault.
     fn poll_busily(&self, inbox: &Receiver<Event>, pause: Option<Duration>) -> Option<Event> {
-        let until = self.polls_until.filter(|_| pause.is_none() && self.loads.len() <= 1)?;
+        let until = self.polls_until.filter(|_| pause.is_none() && self.due_loads() <= 1)?;
         while Instant::now() < until {
-            if !self.loads.is_empty() {
+            if self.due_loads() > 0 {
                 self.link.poll();
             }
             if let Ok(event) = inbox.try_recv() {
@@ -508,6 +517,10 @@ impl Server {
             self.wake();
             self.allowance.update(&mut self.policy, &self.views);
         }
+        // After the evictions, so that these get the slots which those have freed.
+        for (id, batch) in std::mem::take(&mut self.near) {
+            self.views.entry(id).and_modify(|view| view.hasten(batch));
+        }
         let can_show = |view: &PagedView| {
             !view.is_held()
                 && view.ready.iter().any(|&it| !view.awaits_other_half(it, &self.policy))
@@ -520,7 +533,7 @@ impl Server {
             || has_unsettled_drops
             || self.waiters.iter().any(Waiter::has_last_chance);
         let awaits_room =
-            !self.waiters.is_empty() && self.loads.is_empty() || self.policy.is_over_room();
+            !self.waiters.is_empty() && self.due_loads() == 0 || self.policy.is_over_room();
         let awaits_stores = !awaits_time
             && self
                 .backed_up
@@ -598,6 +611,8 @@ impl Server {
         while let Some(action) = self.policy.poll_action() {
             match action {
                 Action::Show(view, batch) => self.view(view).want(batch),
+                Action::Postpone(view, batch) => self.view(view).postpone(batch),
+                Action::Hasten(view, batch) => self.near.push((view, batch)),
                 Action::Fetch(view, batch, runs) => {
                     self.view(view).add(batch, runs);
                     self.queue.push_back((view, batch));
@@ -648,7 +663,7 @@ impl Server {
                 Who::Pin(_, done) => drop(done.try_send(Ok(()))),
                 Who::Thread(fault) => {
                     if let Some(stalled) = self.stalls.count_wait(fault.since..Instant::now()) {
-                        self.link.tell(&ToNode::Stalled { us: stalled.as_micros() as u64 });
+                        self.link.tell_later(&ToNode::Stalled { us: stalled.as_micros() as u64 });
                     }
                     self.threads.handle_waking(fault.thread);
                     fault.resume();
@@ -680,7 +695,7 @@ impl Server {
         let mut free_bytes = self.allowance.free_bytes(&self.views).saturating_sub(gathered_bytes);
         let (mut deferred, is_backed_up) = (Vec::new(), self.allowance.is_backed_up(&self.views));
         let (mut ready_bytes, mut unready_bytes) = (self.allowance.ready_bytes(&self.views), 0);
-        let mut unmade = Vec::new();
+        let (mut unmade, mut is_first) = (Vec::new(), self.due_loads() == 0);
         for nth in 0.. {
             let is_urgent = nth < urgent.len();
             let Some((id, batch)) = urgent.get(nth).copied().or_else(|| self.queue.pop_front())
@@ -720,13 +735,14 @@ impl Server {
             }
             ready_bytes -= own_bytes;
             free_bytes = free_bytes.saturating_sub(it.bytes() + slot_bytes);
-            let is_lone_page = self.loads.is_empty() && it.bytes() == PAGE_BYTES;
+            let is_lone_page = is_first && it.bytes() == PAGE_BYTES;
             self.polls_until =
                 (is_lone_page && *parallel::PROCESSORS > 2).then(|| Instant::now() + BUSY_POLL);
-            match view.load(batch, !is_urgent, &mut unmade) {
+            let asking = Asking { is_ahead: !is_urgent, is_kept: self.policy.is_kept_whole(id) };
+            match view.load(batch, asking, &mut unmade) {
                 Ok(()) if view.batches[&batch].has_arrived() => {}
                 Ok(()) => {
-                    gathered_bytes += slot_bytes;
+                    (gathered_bytes, is_first) = (gathered_bytes + slot_bytes, false);
                     self.loads.insert(batch, slot_bytes);
                 }
                 Err((runs, error)) => self.handle_failure((id, batch), &runs, Some(error)),
@@ -737,7 +753,10 @@ impl Server {
         if unready_bytes > std::mem::replace(&mut self.allowance.unready_bytes, unready_bytes) {
             self.allowance.update(&mut self.policy, &self.views);
         }
-        self.link.flush();
+        // Guesses go out at the end of the step, in one message with all else.
+        if !urgent.is_empty() {
+            self.link.flush();
+        }
     }
 
     /// Evicts what the policy has no use or no room for. Says whether there was any.
@@ -748,7 +767,7 @@ impl Server {
             .filter_map(|(view, at)| Some(self.policy.page_sets_in(view, at..at + 1).next()?.1))
             .collect();
         let mut victims = BTreeMap::<ViewId, (Vec<PageSetId>, u64)>::new();
-        let backed_up = RefCell::new(BTreeSet::new());
+        let (backed_up, unwanted) = (RefCell::new(BTreeSet::new()), RefCell::new(BTreeSet::new()));
         loop {
             let may_go = |id, batch, is_needed: bool| {
                 let (view, stored_bytes) =
@@ -762,7 +781,8 @@ impl Server {
                     || guarded.contains(&batch)
                     || view.is_pinned(it)
                     || view.is_in_doubt(it);
-                if is_kept || matches!(it.contents, Contents::Loading) {
+                let is_loading = matches!(it.contents, Contents::Loading);
+                if is_kept || is_loading && !it.is_postponed {
                     return false;
                 }
                 // Newer batches do not go in the place of one that only waits for its turn to be stored.
@@ -771,7 +791,10 @@ impl Server {
                     (it.may_differ() && !self.allowance.may_store(view.backing.stores(), stores))
                         .then_some(id),
                 );
-                !backed_up.contains(&id) && (backed_up.is_empty() || !is_needed)
+                let is_due = !backed_up.contains(&id) && (backed_up.is_empty() || !is_needed);
+                // One that the node is putting off can go once it has come.
+                unwanted.borrow_mut().extend((is_due && is_loading).then_some((id, batch)));
+                is_due && !is_loading
             };
             let seal = |id, batch| self.views[&id].seal(&self.views[&id].batches[&batch]);
             if let Some((id, batch)) = self.policy.poll_eviction(may_go, seal) {
@@ -787,6 +810,7 @@ impl Server {
             }
         }
         self.backed_up = backed_up.into_inner();
+        self.near.extend(unwanted.into_inner());
         let batches = victims.iter().flat_map(|(id, (own, _))| own.iter().map(move |it| (id, it)));
         let freed_bytes = batches.map(|(id, it)| self.views[id].batches[it].private_bytes()).sum();
         self.allowance.before_freeing(&self.views, freed_bytes);

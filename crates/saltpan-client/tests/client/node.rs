@@ -15,7 +15,9 @@ use std::time::Duration;
 use rustix::fs::MemfdFlags;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use saltpan_client::*;
-use saltpan_proto::local::{ARENA_BYTES, BlockGrid, Call, RangeRef, Reply, ToNode, ToProgram};
+use saltpan_proto::local::{
+    ARENA_BYTES, BlockGrid, Call, Need, RangeRef, Reply, ToNode, ToProgram,
+};
 use saltpan_proto::{Incarnation, codec};
 
 const BLOCK: usize = BLOCK_BYTES as usize;
@@ -279,6 +281,9 @@ impl Connection {
             Call::Inherit { .. } => return Err(Error::unavailable("not scripted")),
             Call::Pin { .. } | Call::Gather { .. } if state.cut_off => {
                 return Err(Error::unavailable("cut off"));
+            }
+            Call::PinPassing { range, block, need } => {
+                return self.answer(Call::Pin { range, block, ahead: need != Need::Now }, state);
             }
             Call::PinCached { .. } => return Ok(Reply::PinnedRun(Vec::new())),
             Call::Pin { ahead: true, .. } if state.declines => return Ok(Reply::Declined),

@@ -207,6 +207,18 @@ impl Plan {
         compressed_len.map(|_| self.packed.start.saturating_sub(into_frame)..end)
     }
 
+    /// Whether it can be read as the frames that are stored, and their extents have shrunk by a quarter.
+    pub fn is_stored_compact(&self) -> bool {
+        let is_compact = |part: &Part| {
+            let Origin::Committed(location) = &part.origin else { return false };
+            let extent = location.extent();
+            extent.compressed_len.is_some() && extent.stored_len() <= extent.len / 4 * 3
+        };
+        !super::read::is_scattered(self)
+            && !self.has_unwritten()
+            && self.parts.iter().all(is_compact)
+    }
+
     /// Whether all its bytes lie side by side in one extent.
     pub fn is_one_run(&self) -> bool {
         self.tiles.is_empty()

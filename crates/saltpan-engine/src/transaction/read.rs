@@ -32,7 +32,7 @@ struct PartRead<'a> {
     bytes: Range<u64>,
 }
 
-fn is_scattered(plan: &Plan) -> bool {
+pub(super) fn is_scattered(plan: &Plan) -> bool {
     plan.parts.len() > MOST_UNDECODED_PARTS
         || plan.parts.iter().any(|part| part.strided)
         || !plan.tiles.is_empty()

@@ -186,7 +186,9 @@ impl ControlLoop {
         let slot_bytes = slot_bytes.max(self.floor_bytes);
         // Unsaved blocks cannot be evicted, so programs must not count on their slots.
         self.programs.set_room(slot_bytes.saturating_sub(self.engine.unsaved_bytes()));
-        self.programs.set_crowded(self.blocks.policy(|cache, now| cache.is_oversubscribed(now)));
+        // Passing blocks are read ahead compressed, and those that are cached take no more memory for it.
+        let is_crowded = || self.blocks.policy(|cache, now| cache.is_oversubscribed(now));
+        self.programs.set_crowded(!self.blocks.has_passing() && is_crowded());
         let left_bytes = self.most_node_bytes.saturating_sub(self.gauge.node_bytes);
         let cache_bytes = self.sizer.cache_bytes().saturating_sub(overdue_bytes);
         let capacity_bytes = cache_bytes.max(self.floor_bytes.min(left_bytes));

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use futures::FutureExt;
 use saltpan_engine::{Plan, Urgency, WrittenBlock};
 use saltpan_memory::{Access, BlockAddress, Direction, Key, Owner, Priority};
-use saltpan_proto::Result;
+use saltpan_proto::{Error, Result};
 
 use super::range::OpenRange;
 use super::small_reads;
 use super::state::Session;
 use super::transaction::OpenTxn;
 use crate::account::Metric;
-use crate::block_cache::{NewBlock, PinnedBlock};
+use crate::block_cache::{Filling, NewBlock, PinnedBlock};
 use crate::plan_room::Held;
 use crate::shared_memory::{Shape, Slot};
 use crate::tiers::{Found, memory_failure};
@@ -104,7 +104,7 @@ impl BlockRead {
     async fn read_uncached(&self, session: &Session, out: &mut [u8]) -> Result<()> {
         let tiers = &session.gateway.tiers;
         let wanted = (&self.txn.engine, &self.plan);
-        let found = tiers.read(wanted, (self.access, Urgency::Demand), None, out).await?;
+        let found = tiers.read(wanted, (self.access, Urgency::Demand), None, Some(out)).await?;
         session.account.add(found.metric, self.plan.len());
         if self.range().writable {
             tiers.supersede(&self.plan, self.access);
@@ -147,22 +147,55 @@ impl BlockRead {
     }
 
     pub fn reserve(&self, session: &Session, priority: Priority) -> Option<PinnedBlock> {
-        self.find(session).or_else(|| {
-            let place = self.place().filter(|&(_, whole)| whole);
-            let is_swept =
-                self.access != Access::Random || matches!(priority, Priority::Prefetch(_));
-            let wanted = NewBlock {
-                arena: &session.arena,
-                key: self.key(session),
-                len: self.plan.len(),
-                shape: Shape::for_len(self.plan.len()),
-                place: place.map(|(place, _)| (place, &self.plan)),
-                position: is_swept.then(|| self.range().position(self.block)),
-                access: self.access,
-                most_bytes: session.most_cached_bytes(),
-            };
-            session.gateway.blocks.reserve(&wanted, priority)
-        })
+        let is_swept = self.access != Access::Random || matches!(priority, Priority::Prefetch(_));
+        let reserve = || session.gateway.blocks.reserve(&self.wanted(session, is_swept), priority);
+        self.find(session).or_else(reserve)
+    }
+
+    /// Likewise, for a view that will not keep the block. `None` unless it is better cached compressed.
+    pub fn reserve_passing(&self, session: &Session) -> Option<PinnedBlock> {
+        let may_pass = self.is_large() && !self.range().writable && !session.arena.is_behind();
+        let reserve = || session.gateway.blocks.reserve_passing(&self.wanted(session, true));
+        (may_pass && session.gateway.tiers.would_pass(&self.plan, self.access))
+            .then(|| self.find(session).unwrap_or_else(reserve))
+    }
+
+    fn wanted<'a>(&'a self, session: &'a Session, is_swept: bool) -> NewBlock<'a> {
+        let place = self.place().filter(|&(_, whole)| whole);
+        NewBlock {
+            arena: &session.arena,
+            key: self.key(session),
+            len: self.plan.len(),
+            shape: Shape::for_len(self.plan.len()),
+            place: place.map(|(place, _)| (place, &self.plan)),
+            position: is_swept.then(|| self.range().position(self.block)),
+            access: self.access,
+            most_bytes: session.most_cached_bytes(),
+        }
+    }
+
+    /// Gets a passing block its frames, unless another does. It takes no slot until it is [filled](Self::fill).
+    pub async fn prefetch(&self, session: &Session, pinned: &PinnedBlock) -> Result<()> {
+        if let Some(mut filling) = self.txn.engine.wait_for(&self.plan, pinned.claim_fill()).await {
+            let found = self.frames(session, (pinned, &mut filling), Urgency::Ahead).await?;
+            *filling.frames() = Some(found);
+        }
+        Ok(())
+    }
+
+    async fn frames(
+        &self,
+        session: &Session,
+        (pinned, filling): (&PinnedBlock, &mut Filling<'_>),
+        urgency: Urgency,
+    ) -> Result<Found> {
+        let (tiers, wanted) = (&session.gateway.tiers, (&self.txn.engine, &self.plan));
+        match filling.frames().take() {
+            Some(found) => Ok(found),
+            None => {
+                tiers.read(wanted, (self.access, urgency), Some(pinned.key), None).boxed().await
+            }
+        }
     }
 
     /// Fills a reserved block unless another does, and gives what was read if so.
@@ -179,6 +212,13 @@ impl BlockRead {
         let Some(mut filling) = txn.wait_for(&self.plan, pinned.claim_fill()).await else {
             return Ok(None);
         };
+        if pinned.is_passing() {
+            let found = self.frames(session, (pinned, &mut filling), urgency).await?;
+            let slot = filling.give_slot(&session.gateway.blocks).await.ok_or_else(no_slot)?;
+            found.encoded.decode_part(0, slot.bytes_mut(pinned.bytes.clone()))?;
+            filling.finish();
+            return Ok(Some(found));
+        }
         // The node does not map a sparse slot.
         let (is_sparse, mut staged) = (filling.slot().shape() == Shape::Sparse, Vec::new());
         let out = if is_sparse {
@@ -188,7 +228,8 @@ impl BlockRead {
             filling.slot().bytes_mut(pinned.bytes.clone())
         };
         let cached_as = self.is_large().then_some(pinned.key);
-        let found = tiers.read((txn, &self.plan), (self.access, urgency), cached_as, out).await?;
+        let read = tiers.read((txn, &self.plan), (self.access, urgency), cached_as, Some(out));
+        let found = read.boxed().await?;
         if is_sparse {
             let copy = |out: &mut [u8]| out.copy_from_slice(&staged);
             filling.slot().fill(pinned.bytes.clone(), copy).map_err(memory_failure)?;
@@ -210,7 +251,8 @@ impl BlockRead {
         // Bytes that have gone to their holders already are not worth fetching back.
         let is_at_hand = written.is_some() || self.plan.is_buffered();
         let reserve = || self.reserve(session, priority);
-        let Some(pinned) = is_at_hand.then(reserve).flatten() else { return };
+        let pinned = is_at_hand.then(reserve).flatten();
+        let Some(pinned) = pinned.filter(|it| !it.is_passing()) else { return };
         let Some(mut filling) = self.txn.engine.wait_for(&self.plan, pinned.claim_fill()).await
         else {
             return;
@@ -243,4 +285,8 @@ impl BlockRead {
         }
         Ok(metric.is_some())
     }
+}
+
+pub(super) fn no_slot() -> Error {
+    Error::unavailable("the user's programs hold every slot of the node's cache")
 }

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt, future};
-use saltpan_proto::local::{Call, HeapClaim, Reply};
+use saltpan_proto::local::{Call, HeapClaim, Need, Reply};
 use saltpan_proto::{ArrayId, Error, Index, Reason, Result, Version};
 use tokio_util::sync::CancellationToken;
 
+use super::reading::Wish;
 use super::state::Session;
 use super::tickets::TICKET_BYTES;
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
@@ -25,6 +26,11 @@ pub(super) fn waits(call: &Call) -> bool {
             | Call::Team(_)
             | Call::AwaitService
     )
+}
+
+/// Whether the node may put a call off, until it is cancelled.
+pub(super) fn is_postponed(call: &Call) -> bool {
+    matches!(call, Call::PinPassing { need: Need::Later, .. })
 }
 
 /// Whether a call changes nothing, and has an answer that may be large.
@@ -46,7 +52,11 @@ pub(super) fn is_lookup(call: &Call) -> bool {
 }
 
 /// Does at once the part of a call that depends on the order of messages.
-pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<CancellationToken>) -> Work {
+pub(super) fn start(
+    session: &Arc<Session>,
+    call: Call,
+    mut cancel: Option<CancellationToken>,
+) -> Work {
     let shared = session.clone();
     let timer = match call {
         Call::Begin { .. } | Call::BeginBatch { .. } => Some(&session.account.begins),
@@ -69,7 +79,15 @@ pub(super) fn start(session: &Arc<Session>, call: Call, cancel: Option<Cancellat
             pinning::pin_arrays(shared, txn, (arrays, version), renews)
         }
         Call::PinCached { range, blocks } => reading::pin_cached(shared, range, blocks),
-        Call::Pin { range, block, ahead } => reading::pin(shared, range, block, ahead),
+        Call::Pin { range, block, ahead } => {
+            let wish = Wish { is_ahead: ahead, may_pass: false, postponed: None };
+            reading::pin(shared, range, block, wish)
+        }
+        Call::PinPassing { range, block, need } => {
+            let wish =
+                Wish { is_ahead: need != Need::Now, may_pass: true, postponed: cancel.take() };
+            reading::pin(shared, range, block, wish)
+        }
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
         Call::Locate { range, from } => reading::locate(shared, range, from),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),

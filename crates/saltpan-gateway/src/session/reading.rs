@@ -2,14 +2,17 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use saltpan_engine::Urgency;
 use saltpan_memory::{Direction, Priority};
 use saltpan_proto::local::{MAX_BLOCKS_OF_CALL, RangeRef, Reply};
 use saltpan_proto::{Error, Result};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
-use super::block_read::BlockRead;
+use super::block_read::{BlockRead, no_slot};
 use super::mapped::PendingSlot;
 use super::small_reads;
 use super::state::Session;
@@ -22,7 +25,20 @@ const GRACE_SLOTS: u32 = 4;
 /// Each run of a gather may be a read of its own, so this many count as one more load.
 const RUNS_PER_LOAD: usize = 64;
 
-pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) -> Result<Work> {
+/// A block that is needed later is decoded after this long in any case, so that no call waits on a program.
+const MOST_POSTPONED: Duration = Duration::from_millis(500);
+
+/// How a program wants a block.
+pub(super) struct Wish {
+    /// Nobody waits for it yet.
+    pub is_ahead: bool,
+    /// Its view will not keep it.
+    pub may_pass: bool,
+    /// A passing block need not be decoded until this is cancelled.
+    pub postponed: Option<CancellationToken>,
+}
+
+pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, wish: Wish) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let packed = txn.ranges[range].grid.packed(block);
     let read = BlockRead::prepare(session.clone(), txn.clone(), range, packed.clone())?;
@@ -39,16 +55,16 @@ pub(super) fn pin(session: Arc<Session>, at: RangeRef, block: u64, ahead: bool) 
             let limit = session.allowance() + GRACE_SLOTS;
             session.mapped.reserve_slot(if session.arena.is_behind() { 0 } else { limit })
         };
-        let slot_number = if ahead {
-            map_ahead(&session, &mut read).await?
+        let slot_number = if wish.is_ahead {
+            map_ahead(&session, &mut read, &wish, turn).await?
         } else if let Some(pending) = reserve_slot() {
-            Some(map_now(&session, &mut read, pending).await?)
+            Some(map_now(&session, &mut read, &wish, pending).await?)
         } else {
             drop((read, turn));
             let pending = session.wait_for_slot(reserve_slot).await?;
             let _turn = session.share.loads.acquire().await;
             let mut read = BlockRead::plan(&session, shared, range, packed).await?;
-            Some(map_now(&session, &mut read, pending).await?)
+            Some(map_now(&session, &mut read, &wish, pending).await?)
         };
         let Some(slot) = slot_number else {
             session.account.add(Metric::PrefetchDeclinedBlocks, 1);
@@ -99,22 +115,40 @@ fn hold_cached<'a>(
     Some((pending, pinned))
 }
 
-async fn map_ahead(session: &Session, read: &mut BlockRead) -> Result<Option<u32>> {
+async fn map_ahead(
+    session: &Session,
+    read: &mut BlockRead,
+    wish: &Wish,
+    turn: impl Send,
+) -> Result<Option<u32>> {
     let Some(pending) = session.mapped.reserve_slot(session.allowance()) else { return Ok(None) };
     read.visit(session, Direction::Reading);
     let priority = Priority::Prefetch(session.mapped.fetching().into());
-    let Some(pinned) = read.reserve(session, priority) else { return Ok(None) };
+    let passing = wish.may_pass.then(|| read.reserve_passing(session)).flatten();
+    let Some(pinned) = passing.or_else(|| read.reserve(session, priority)) else { return Ok(None) };
+    if let Some(postponed) = wish.postponed.as_ref().filter(|_| pinned.is_passing())
+        && let Ok(_place) = session.gateway.blocks.postponed.try_acquire()
+    {
+        read.prefetch(session, &pinned).await?;
+        drop(turn);
+        let _ = timeout(MOST_POSTPONED, postponed.cancelled()).await;
+    }
     if read.fill(session, &pinned, Urgency::Ahead).await? {
         pinned.mark_prefetched(&session.account);
     }
     Ok(Some(pending.map(pinned)))
 }
 
-async fn map_now(session: &Session, read: &mut BlockRead, pending: PendingSlot<'_>) -> Result<u32> {
+async fn map_now(
+    session: &Session,
+    read: &mut BlockRead,
+    wish: &Wish,
+    pending: PendingSlot<'_>,
+) -> Result<u32> {
     read.visit(session, Direction::Reading);
-    let pinned = read.reserve(session, Priority::Required).ok_or_else(|| {
-        Error::unavailable("the user's programs hold every slot of the node's cache")
-    })?;
+    let passing = wish.may_pass.then(|| read.reserve_passing(session)).flatten();
+    let pinned =
+        passing.or_else(|| read.reserve(session, Priority::Required)).ok_or_else(no_slot)?;
     read.fill(session, &pinned, Urgency::Demand).await?;
     pinned.mark_used();
     Ok(pending.map(pinned))

@@ -6,14 +6,9 @@ use std::sync::{Arc, Once};
 use parking_lot::Mutex;
 use saltpan_memory::{Position, SlotMap, Surplus, Taken};
 use saltpan_proto::BLOCK_BYTES;
-use tokio::sync::Semaphore;
-
-/// How many huge pages are made at once for one user. Each spends most of its time waiting.
-const MOST_COLLAPSES: usize = 16;
 
 pub(super) struct HugeSlots {
     state: Mutex<State>,
-    pub collapses: Arc<Semaphore>,
 }
 
 struct State {
@@ -31,7 +26,7 @@ impl HugeSlots {
         let map = SlotMap::new(slots, segment_slots);
         let state =
             Mutex::new(State { map, pages: HashMap::new(), most_idle: 2 * segment_slots as usize });
-        Self { state, collapses: Arc::new(Semaphore::new(MOST_COLLAPSES)) }
+        Self { state }
     }
 
     /// A slot, and its huge page unless it has small ones.

@@ -68,7 +68,10 @@ impl Mapping {
         self.populate(start..start + PAGE_BYTES);
         let page = self.bytes(start..start + HUGE_PAGE_BYTES);
         // SAFETY: the page is within the mapping, and this advice changes no contents.
-        unsafe { libc::madvise(page.cast(), page.len(), libc::MADV_COLLAPSE) == 0 }
+        let collapse =
+            || unsafe { libc::madvise(page.cast(), page.len(), libc::MADV_COLLAPSE) == 0 };
+        // That error means that somebody had the small page for a moment.
+        collapse() || io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN) && collapse()
     }
 }
 

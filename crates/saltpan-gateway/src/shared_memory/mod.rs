@@ -3,6 +3,7 @@
 mod arena;
 mod huge_slots;
 mod mapping;
+mod passing_pages;
 mod reclaimer;
 mod workspace;
 

@@ -71,7 +71,7 @@ impl MemoryCopies {
     }
 
     fn has_room(&self) -> bool {
-        self.blocks.policy(|cache, now| cache.has_room_for_copy(now))
+        self.blocks.has_passing() || self.blocks.policy(|cache, now| cache.has_room_for_copy(now))
     }
 }
 

@@ -68,8 +68,8 @@ impl Found {
         Self { encoded, metric, sources }
     }
 
-    fn in_memory(encoded: Encoded, metric: Metric, out: &mut [u8]) -> Result<Self> {
-        encoded.decode_part(0, out)?;
+    fn in_memory(encoded: Encoded, metric: Metric, out: Option<&mut [u8]>) -> Result<Self> {
+        out.map_or(Ok(()), |out| encoded.decode_part(0, out))?;
         Ok(Self { encoded, metric, sources: Sources::default() })
     }
 }
@@ -94,14 +94,14 @@ impl Tiers {
         Ok(Self { engine, blocks, tiers, memory, compress, expanded_bytes })
     }
 
-    /// Fills `out` with a plan's bytes, from the nearest tier that has them or else from their holders.
+    /// Gets a plan's bytes, into `out` if there is one, from the nearest tier or else from their holders.
     /// They are `cached_as` some key if other nodes can get them from here afterwards.
     pub async fn read(
         &self,
         (txn, plan): (&Transaction, &Plan),
         (access, urgency): (Access, Urgency),
-        cached_as: Option<Key>,
-        out: &mut [u8],
+        mut cached_as: Option<Key>,
+        mut out: Option<&mut [u8]>,
     ) -> Result<Found> {
         let ttl = self.reuse(access).map_or(Duration::ZERO, |reuse| reuse.ttl);
         let content = plan.key();
@@ -111,19 +111,39 @@ impl Tiers {
                 return Found::in_memory(encoded, tier.metric(), out);
             }
         }
-        let fetched = match cached_as.and_then(|key| Some((key, relay::name(key)?))) {
-            None => txn.fetch(plan, out, urgency).await,
-            Some((key, name)) => match txn.fetch_shared(plan, out, urgency, name).await {
-                Ok(fetched) => fetched,
-                Err(source) => match relay::fetch(&self.engine, source, key, plan.len()).await {
-                    Some(encoded) => {
-                        return Found::in_memory(encoded, Metric::PeerMemoryHitBytes, out);
-                    }
-                    None => txn.fetch(plan, out, urgency).await,
-                },
-            },
-        };
-        fetched.map(Found::at_holders)
+        // Only a read that has a name is referred to another reader, so this goes round twice at most.
+        loop {
+            let name = cached_as.and_then(relay::name);
+            let source = match txn.fetch_shared(plan, out.as_deref_mut(), urgency, name).await {
+                Ok(fetched) => return fetched.map(Found::at_holders),
+                Err(source) => source,
+            };
+            if let Some(key) = cached_as.take()
+                && let Some(encoded) = relay::fetch(&self.engine, source, key, plan.len()).await
+            {
+                return Found::in_memory(encoded, Metric::PeerMemoryHitBytes, out);
+            }
+        }
+    }
+
+    /// Whether a block that comes by this access is better cached only as its frames.
+    pub fn would_pass(&self, plan: &Plan, access: Access) -> bool {
+        self.compress
+            && matches!(access, Access::Pass { .. })
+            && plan.is_stored_compact()
+            && !self.blocks.policy(|cache, now| cache.is_likely_to_keep(now, access))
+    }
+
+    /// Keeps the frames of a passing block for as long as the cache would have kept the block: for a stream
+    /// that trails, or in room that has no better use. Bytes that are overwritten after each pass have none.
+    fn keep_passed(&self, content: u128, frames: &Encoded, access: Access) {
+        let Access::Pass { scan, .. } = access else { return };
+        let priority = self.blocks.policy(|cache, _| match cache.predictor(scan)? {
+            it if it.has_trailing_stream() => Some(Priority::Demand),
+            it if it.is_rewritten() || it.repeats() => None,
+            _ => Some(Priority::Opportunistic),
+        });
+        priority.and_then(|priority| self.memory.keep(content, frames, (access, priority)));
     }
 
     /// Offers the tiers a copy of a cached block, if it will be wanted again and cannot stay. It has
@@ -138,7 +158,13 @@ impl Tiers {
         if access == Access::Random {
             return self.compress_if_crowded(block, found, compress);
         }
-        let Some(reuse) = self.reuse(access).filter(|_| self.is_crowded()) else {
+        if let Some(found) = found.as_ref().filter(|it| it.metric != Metric::MemoryHitBytes)
+            && block.is_passing()
+        {
+            self.keep_passed(block.key.content, &found.encoded, access);
+        }
+        let Some(reuse) = self.reuse(access).filter(|_| block.is_passing() || self.is_crowded())
+        else {
             // This also queues it apart from the copies, so that the next block can find its slot.
             if found.is_some_and(|found| found.metric == Metric::MemoryHitBytes) {
                 self.blocks.policy(|cache, _| cache.mark_copied(block.id));

@@ -13,6 +13,7 @@ use saltpan_runtime::{Handler, Message};
 
 use super::memory;
 use super::messages::{Operation, Request, Response};
+use super::tier::{is_compact, to_flat};
 use crate::block_cache::{BlockCache, NewBlock, PinnedBlock};
 use crate::shared_memory::{Arena, Shape};
 
@@ -87,8 +88,16 @@ impl RemoteCacheServer {
 /// A copy of a cached block, after any fetch of it that is under way.
 async fn once_filled(blocks: &Arc<BlockCache>, key: Key) -> Option<Bytes> {
     let whole = blocks.find(key, Access::Random);
-    if let Some(whole) = &whole {
-        drop(whole.claim_fill().await);
+    if let Some(whole) = &whole
+        && let Some(mut filling) = whole.claim_fill().await
+        && let Some(found) = filling.frames()
+    {
+        let frames = &found.encoded;
+        return if is_compact(frames) {
+            Some(to_flat(frames))
+        } else {
+            frames.clone().into_bytes()
+        };
     }
     let compressed = blocks.find(memory::key(key.content), Access::Random);
     [compressed, whole]

@@ -64,11 +64,15 @@ impl Offer<'_> {
 
     /// The copy to keep.
     pub fn to_copy(&self) -> Bytes {
-        let Some(frames) = self.frames() else { return self.block.clone().into_bytes() };
-        let mut flat = Buffer::new(frames.flat_len());
-        frames.write_flat(&mut flat);
-        flat.freeze()
+        self.frames().map_or_else(|| self.block.clone().into_bytes(), to_flat)
     }
+}
+
+/// The copy of some frames that are [compact](is_compact).
+pub(super) fn to_flat(frames: &Encoded) -> Bytes {
+    let mut flat = Buffer::new(frames.flat_len());
+    frames.write_flat(&mut flat);
+    flat.freeze()
 }
 
 /// Whether frames save a quarter, which is worth decoding them at each use.

@@ -6,6 +6,7 @@ mod caching;
 mod cut_off;
 mod endings;
 mod model;
+mod passing;
 mod pool;
 mod program;
 mod racing_stores;

@@ -89,6 +89,7 @@ impl Pager {
         while let Some(action) = self.policy.poll_action() {
             match action {
                 Action::Show(view, page_set) => self.set_mapped(view, page_set, true),
+                Action::Postpone(..) | Action::Hasten(..) => {}
                 Action::Fetch(_, page_set, runs) => {
                     self.held_bytes += bytes_of(&runs);
                     self.fetched_bytes += bytes_of(&runs);
