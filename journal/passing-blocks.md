@@ -92,6 +92,12 @@ Each change by itself, switched off in the same build, one run each:
 
 So the huge pages save the processor time, and the next two pay for the memory that those take. Larger windows trade 4% of the one for 13% more reads.
 
+## A sweep in place
+
+A step that reads and writes one array read 8.7 GB from flash, where two arrays in turn read 5.6 (`saltpan bench campaign --nodes 4 --field 2GiB --sweeps 10 --save-every 1`).
+When its write range was opened again, all that the last step had written counted as overwritten, and the oldest went first: just what was about to be read.
+While the array has a reader on the node, those blocks are now expected until the new pass reaches them. The same command reads 5.0 GB, in one run on the crowded machine, together with the changes above.
+
 ## What failed
 
 - **The first version hit less than the old one:** 7.2 GiB of the stencil's 20 from memory, against 8.1. The pairs are kept for their peak, and a finished view's windows and the ramp of the next made that 34 MiB instead of 12.

@@ -100,6 +100,14 @@ impl<T> Cache<T> {
         Some(id)
     }
 
+    /// A scan that was just opened writes an array that is being read. What it wrote in its last
+    /// transaction is then still wanted, up to where it has come in this one.
+    pub fn write_in_place(&mut self, scan: ScanId) {
+        if let Some(scan) = self.queues.scan_mut(scan) {
+            scan.predictor.write_in_place();
+        }
+    }
+
     /// The range's transaction is over.
     pub fn close_scan(&mut self, now: Duration, scan: ScanId) {
         if let Some(scan) = self.queues.scan_mut(scan) {

@@ -72,6 +72,8 @@ pub struct ReusePredictor {
     regularity: i8,
     /// Blocks visited before this tick have been overwritten since.
     current_from: u64,
+    /// It writes what is being read: the blocks of its last pass are wanted until this one reaches them.
+    is_in_place: bool,
     opened: (Duration, u64),
     visited_at: Duration,
     closed_at: Option<Duration>,
@@ -96,6 +98,7 @@ impl ReusePredictor {
             stability: 0,
             regularity: MAX_REGULARITY,
             current_from: 0,
+            is_in_place: false,
             opened: (Duration::ZERO, 0),
             visited_at: Duration::ZERO,
             closed_at: None,
@@ -108,11 +111,15 @@ impl ReusePredictor {
             self.cycle = now.saturating_sub(self.opened.0);
         }
         if self.direction == Direction::Writing {
-            self.current_from = self.clock;
+            (self.current_from, self.is_in_place) = (self.clock, false);
         }
         (self.declared_sweeps, self.passes) = (sweeps, 0);
         (self.opened, self.visited_at) = ((now, self.clock), now);
         self.recent.clear();
+    }
+
+    pub(crate) fn write_in_place(&mut self) {
+        self.is_in_place = true;
     }
 
     pub(crate) fn close(&mut self, now: Duration) {
@@ -236,7 +243,9 @@ impl ReusePredictor {
         }
         // A block that has not been visited for one and a half periods is no longer expected.
         let overdue = self.clock.saturating_sub(self.period_ticks + self.period_ticks / 2);
-        let start = overdue.max(self.current_from);
+        let last_pass = if self.is_in_place && self.is_open() { self.period_ticks } else { 0 };
+        let current_from = self.current_from.min(self.clock.saturating_sub(last_pass));
+        let start = overdue.max(current_from);
         let end = match self.reference {
             _ if self.repeats() => u64::MAX,
             Some(pass_start) if self.is_open() && self.passes > 0 => pass_start.tick,

@@ -194,3 +194,24 @@ proptest! {
         prop_assert!(held.values().all(|&content| bench.count(content..content + 1) == 1));
     }
 }
+
+#[test]
+fn a_write_in_place_does_not_displace_its_last_pass_before_that_has_been_read() {
+    let mut bench = Bench::new(20);
+    for first in [0, 100] {
+        let scan = bench.cache.open_scan(bench.now, 1, Direction::Writing, 40, 1).unwrap();
+        bench.cache.write_in_place(scan);
+        for block in 0..40 {
+            if first > 0 && block < 20 {
+                assert_eq!(bench.count(block..20), 20 - block as usize);
+            }
+            let access = bench.cache.visit(bench.now, scan, block as u64, first + block);
+            bench.touch(first + block, BLOCK_BYTES, (access, Priority::Copy));
+            // A block that is larger than the one it replaces must not take the room of the next.
+            let early = bench.cache.visit(bench.now, scan, block as u64, first + block);
+            assert!(first == 0 || !bench.touch(1000, BLOCK_BYTES, (early, Priority::Copy)));
+        }
+        bench.cache.close_scan(bench.now, scan);
+        assert_eq!(bench.count(first..first + 20), 20);
+    }
+}

@@ -141,8 +141,15 @@ impl OpenRange {
         let mut scans = self.scans.lock();
         let scan = &mut scans.as_mut()?[direction as usize];
         if scan.is_none() {
+            let is_in_place = direction == Direction::Writing
+                && self.first_address.is_some_and(|it| blocks.readers.has_any(it.array));
             *scan = blocks.policy(|cache, now| {
-                cache.open_scan(now, self.identity, direction, count, self.hints.sweeps)
+                let scan =
+                    cache.open_scan(now, self.identity, direction, count, self.hints.sweeps)?;
+                if is_in_place {
+                    cache.write_in_place(scan);
+                }
+                Some(scan)
             });
         }
         *scan
