@@ -1,12 +1,14 @@
 //! Group commit: the fsync of shards. A slab has one flush at a time, which serves everyone who
-//! came during the last.
+//! came during the last, and the shards that are about to come.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use saltpan_runtime::{Disk, File};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use crate::config::Durability;
 use crate::error::{Result, StoreError};
@@ -15,6 +17,10 @@ use crate::slab::{FlushWork, Slab, SlabId, SlabSet, SlotId};
 
 /// So few writes are done sooner one after another than by waking a thread for each.
 const MAX_WRITES_IN_TURN: usize = 2;
+/// A flush costs a drive about as much as writing a few hundred KiB. So it waits for the shards that
+/// are on their way to its slab, until it has this much to serve or this long has passed.
+const GATHERED_BYTES: usize = 6 << 20;
+const GATHER_FOR: Duration = Duration::from_millis(25);
 
 /// Asks for a flush of all that the slab has now. Awaiting gives the result.
 pub fn request(
@@ -26,6 +32,9 @@ pub fn request(
     let (done, result) = oneshot::channel();
     slab.work.waiters.push(done);
     slab.work.wants_sync |= durability == Durability::Synced;
+    if !is_worth_gathering(slab) {
+        slab.gathering = None;
+    }
     if !std::mem::replace(&mut slab.is_flushing, true) {
         shared.host.spawn(run(shared.clone(), id));
     }
@@ -52,7 +61,7 @@ struct Flush {
 }
 
 async fn run(shared: Arc<Shared>, id: SlabId) {
-    while let Some(mut flush) = next_flush(&shared, id) {
+    while let Some(mut flush) = next_flush(&shared, id).await {
         let result = perform(&*shared.drive(id.set.drive).disk, &mut flush).await;
         let result = result.inspect_err(|error| shared.note_error(id.set.drive, error));
         shared.host.metrics().counter("flash_syncs").add(flush.work.wants_sync.into());
@@ -63,7 +72,23 @@ async fn run(shared: Arc<Shared>, id: SlabId) {
     }
 }
 
-fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
+fn is_worth_gathering(slab: &Slab) -> bool {
+    let FlushWork { wants_sync, bulk_bytes, .. } = slab.work;
+    slab.writes_under_way > 0 && wants_sync && (1..GATHERED_BYTES).contains(&bulk_bytes)
+}
+
+/// Ready once no more shards are worth waiting for. `None` if none are now.
+fn start_gathering(slab: &mut Slab) -> Option<oneshot::Receiver<()>> {
+    let (gathering, gathered) = is_worth_gathering(slab).then(oneshot::channel)?;
+    slab.gathering = Some(gathering);
+    Some(gathered)
+}
+
+async fn next_flush(shared: &Shared, id: SlabId) -> Option<Flush> {
+    let gathered = start_gathering(shared.catalog.lock().slab(id));
+    if let Some(gathered) = gathered {
+        let _ = timeout(GATHER_FOR, gathered).await;
+    }
     let mut catalog = shared.catalog.lock();
     let slab = catalog.slab(id);
     slab.is_flushing = !slab.work.waiters.is_empty();

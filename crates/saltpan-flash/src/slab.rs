@@ -87,6 +87,8 @@ pub struct FlushWork {
     pub cleared: Vec<u16>,
     pub waiters: Vec<oneshot::Sender<Result<()>>>,
     pub wants_sync: bool,
+    /// The size of the bulk shards that are written already, and wait for it.
+    pub bulk_bytes: usize,
 }
 
 pub struct Slab {
@@ -103,6 +105,8 @@ pub struct Slab {
     pub is_flushing: bool,
     /// Bulk shards on their way to the file.
     pub writes_under_way: usize,
+    /// Dropped to tell a flush that waits for those to start.
+    pub gathering: Option<oneshot::Sender<()>>,
     /// Whether the file's name is known to be durable.
     pub is_linked: bool,
     pub failed_flushes: u64,
@@ -122,6 +126,7 @@ impl Slab {
             work: FlushWork::default(),
             is_flushing: false,
             writes_under_way: 0,
+            gathering: None,
             is_linked: false,
             failed_flushes: 0,
             is_lost: false,

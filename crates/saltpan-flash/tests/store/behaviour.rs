@@ -265,3 +265,35 @@ fn a_large_shards_memory_is_free_before_its_sync_but_it_is_not_acknowledged() {
         assert_eq!((put.await, check(&rig.store, 0, MIB).await), (Ok(()), Ok(())));
     });
 }
+
+/// The syncs and the time that some puts take together, once the store has warm room for them.
+async fn cost_of_puts(rig: &Rig, count: u64, len: usize) -> (u64, Duration) {
+    let put_all = || futures::future::try_join_all((0..count).map(|it| put(&rig.store, it, len)));
+    // Each round's shards replace the last's, and so need room beside them.
+    for _ in 0..3 {
+        put_all().await.unwrap();
+    }
+    sleep(Duration::from_millis(600)).await;
+    let syncs = rig.host.host().metrics().counter("flash_syncs");
+    let (before, started) = (syncs.get(), tokio::time::Instant::now());
+    put_all().await.unwrap();
+    (syncs.get() - before, started.elapsed())
+}
+
+#[test]
+fn shards_that_are_written_together_share_syncs() {
+    on_rig(async |rig| {
+        rig.disk.set_latency_ms(1..4);
+        let (syncs, _) = cost_of_puts(&rig, 24, MIB).await;
+        assert!(syncs <= 5, "{syncs}");
+    });
+}
+
+#[test]
+fn a_lone_shard_waits_for_no_other() {
+    on_rig(async |rig| {
+        rig.disk.set_latency_ms(1..2);
+        let (syncs, took) = cost_of_puts(&rig, 1, MIB).await;
+        assert!(syncs == 1 && took < Duration::from_millis(10), "{syncs} {took:?}");
+    });
+}
