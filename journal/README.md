@@ -81,6 +81,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [rewrites-in-place](rewrites-in-place.md) | Why did twelve writers cost more for each byte than four? |
 | [several-drives](several-drives.md) | How does a node use several drives, and when has one failed? |
 | [holder-limits](holder-limits.md) | What do the wire and a holder cost at the least, and why do fewer wake-ups and syncs gain nothing? |
+| [write-path](write-path.md) | What does a stored byte wait for, and why does a deeper outbox gain nothing? |
 | [write-copies](write-copies.md) | What does a written byte cost, why is its slot not handed to the cache, and why does flash get 1.2 GB/s? |
 | [general-parity](general-parity.md) | How can stripes have three parities, when a shard's name does not say how many there are? |
 | [local-layouts](local-layouts.md) | A local copy, or parity groups: how do a writer's bytes stay on its node? |
