@@ -6,7 +6,6 @@
 //! its own descriptor.
 
 use std::collections::HashMap;
-use std::os::fd::BorrowedFd;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver};
@@ -400,10 +399,6 @@ impl Link {
 
     fn send_unsent(&self, outbox: &mut Outbox) {
         let Ok(socket) = self.socket.get() else { return };
-        // First, or a quick answer would wake the background thread as well as its caller.
-        if outbox.caller_reads && outbox.watched == EventFlags::IN {
-            self.watch(outbox, socket, EventFlags::empty());
-        }
         while !outbox.unsent.is_empty() {
             match net::send(socket, &outbox.unsent, SendFlags::DONTWAIT | SendFlags::NOSIGNAL) {
                 Ok(sent) => drop(outbox.unsent.drain(..sent)),
@@ -419,11 +414,6 @@ impl Link {
         let mut wanted = EventFlags::empty();
         wanted.set(EventFlags::IN, !outbox.caller_reads);
         wanted.set(EventFlags::OUT, !outbox.unsent.is_empty());
-        self.watch(outbox, socket, wanted);
-    }
-
-    /// Sets what the background thread wakes for.
-    fn watch(&self, outbox: &mut Outbox, socket: BorrowedFd, wanted: EventFlags) {
         if wanted != outbox.watched
             && let Ok(epoll) = self.epoll.get()
             && epoll::modify(epoll, socket, EventData::new_u64(0), wanted).is_ok()
