@@ -33,6 +33,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [groups](groups.md) | How does the directory keep groups, and change a whole tree in one entry? |
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
 | [joint-entries](joint-entries.md) | How does a step cost the directory by nodes, and a finished field take ten bytes a tile? |
+| [one-begin-for-a-node](one-begin-for-a-node.md) | How does a node begin all its ranks' reads and updates with one question? |
+| [lattices](lattices.md) | How do a barrier's locks and commits cost the leader little, and keep it busy? Also KN24, RCD4 and LED4. |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
 | [range-locks](range-locks.md) | How are locks exact to the byte, fair, and cheap? |
 | [bounded-work](bounded-work.md) | How is the work of any log entry bounded, and shared among users? |

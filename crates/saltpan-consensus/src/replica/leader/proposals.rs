@@ -16,6 +16,9 @@ use saltpan_runtime::Caller;
 use crate::replica::fair_queue::FairQueue;
 
 const LEAST_WINDOW: Duration = Duration::from_millis(15);
+/// Up to this, a window is three round trips. The leader applies entries during a round trip, and that
+/// time is not counted in it, so a window of one would leave the leader idle for half of the time.
+const MOST_PADDED_WINDOW: Duration = Duration::from_millis(60);
 const MOST_WINDOW: Duration = Duration::from_millis(500);
 /// The window of a caller who has not been measured: about a thousand small commands. A larger entry
 /// goes alone, and one such at a time for all callers.
@@ -124,8 +127,9 @@ impl<T> Proposals<T> {
 
     /// A proposal to log now. [`Self::handle_applied`] must follow, whatever becomes of it.
     pub fn poll(&mut self, now: Duration) -> Option<(Charge, T)> {
-        let window = self.round_trip.smoothed.max(LEAST_WINDOW);
-        let most_shared = SHARED_STEPS as f64 * window.div_duration_f64(LEAST_WINDOW);
+        let round_trip = self.round_trip.smoothed.max(LEAST_WINDOW);
+        let window = round_trip.max(MOST_PADDED_WINDOW.min(3 * self.round_trip.smoothed));
+        let most_shared = SHARED_STEPS as f64 * round_trip.div_duration_f64(LEAST_WINDOW);
         let spare_steps = (most_shared as u64).saturating_sub(self.shared_steps);
         let may_go = |caller, &(allowance, _): &(u64, T)| match self.loads.get(&caller) {
             Some(load) if load.unapplied_steps > 0 => {
@@ -258,6 +262,22 @@ mod tests {
         let steps = |callers| logged_at_once(callers, 256 << 10, Duration::ZERO) * (256 << 10);
         assert_eq!([1, 3].map(steps), [1, 3].map(|callers| callers * WINDOW_STEPS + SHARED_STEPS));
         assert_eq!(logged_at_once(3, 2 * WINDOW_STEPS, Duration::ZERO), 1);
+    }
+
+    #[test]
+    fn a_barrier_keeps_the_leader_busy_for_most_of_a_round_trip_of_30_ms() {
+        let (each, round_trip) = (Duration::from_micros(500), Duration::from_millis(30));
+        let charge = Charge { caller: Caller::User(1), allowance: 128 << 10 };
+        let (mut proposals, mut now) = (Proposals::default(), Duration::ZERO);
+        (0..4000).for_each(|_| proposals.push(charge, ()));
+        let mut committed_at = VecDeque::new();
+        for _ in 0..4000 {
+            committed_at
+                .extend(std::iter::from_fn(|| proposals.poll(now)).map(|_| now + round_trip));
+            now = now.max(committed_at.pop_front().unwrap()) + each;
+            proposals.handle_applied(now, charge, each);
+        }
+        assert!(now < 4000 * each * 3 / 2, "{now:?}");
     }
 
     #[test]
