@@ -74,3 +74,9 @@ The first run on 495 machines let the ranks meet through an array, as `saltpan b
 Every rank reads a row from every other node, and in so large a cluster these tunnels delay the first packet to a peer. The two causes were not told apart. That run was stopped after 13 sweeps.
 
 The machines took 203 core-hours in all.
+
+## The question after the changes to the data path
+
+Written before any machine was started. On one machine the eight nodes share a virtual disk that stalls, and one memory system.
+So: **what are fewer bytes and less processor time worth when each node has its own disk and memory, and the analyses read slabs that other nodes wrote?**
+Eight machines answer it, with `668aae01` and the new code in turn.
