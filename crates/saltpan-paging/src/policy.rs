@@ -192,7 +192,7 @@ impl Policy {
             return None;
         }
         let view = self.views.get(id);
-        (is_near_start && self.habits.expects_sweep(view)).then(|| {
+        (is_near_start && access.is_remote && self.habits.expects_sweep(view)).then(|| {
             view.strides.remember_extent(1, view.bytes() as i64);
             let stream = Stream::new(id, access.thread, &(start..start + 1), true);
             (stream, Heading { level: 0, backwards: false })
@@ -270,11 +270,13 @@ impl Policy {
         let spare_bytes = self.room.bytes.saturating_sub(kept_bytes).max(self.room.bytes / 4);
         let share_bytes = spare_bytes.min(credit_bytes / 2);
         let (window_bytes, ahead_bytes) = self.wanted_bytes(&stream, level, access.is_remote);
+        // A sweep shares the room only with other readers. A window of many rows can take all of it.
         let readers = 1 + self.predictor.active(self.now).filter(|it| it.is_remote).count() as u64;
+        let sharers = if is_sweep { streams.min(readers) } else { streams };
         let view = &self.views.all[&id];
         let reach = Reach {
             window_bytes: window_bytes.min(most_bytes),
-            ahead_bytes: ahead_bytes.min(share_bytes / streams.min(readers)),
+            ahead_bytes: ahead_bytes.min(share_bytes / sharers),
             last_extent: view.strides.last_extent(stride),
         };
         let offsets = view.info.offsets.clone();
