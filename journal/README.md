@@ -106,6 +106,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [placement](placement.md) | Where do shards go, so that storms spread and few triple losses matter? |
 | [storm](storm.md) | What happens when 1,000 writers end at once? |
 | [storm-tails](storm-tails.md) | Why was a storm uneven, and why were its slowest end calls long? |
+| [notebook-beside-a-sweep](notebook-beside-a-sweep.md) | How do small updates stay quick beside a sweep, on a shared disk? |
+| [flash-turns](flash-turns.md) | Why did writers starve near full flash, and how do they take turns? |
 | [short-of-flash](short-of-flash.md) | Is a slow disk still worth going round when flash is short? |
 | [in-flight-budgets](in-flight-budgets.md) | Why six budgets of bytes in flight, and not three? |
 | [hot-reads](hot-reads.md) | How do all nodes read one fresh range? |
@@ -928,6 +930,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [KN12](bug-KN12-an-opener-with-a-new-name.md) | An opener with a new name waited for its own batch |
 | [KN20](bug-KN20-nested-groups-in-protobuf.md) | Nested groups in a Raft message overflowed a voter's stack |
 | [KN21](bug-KN21-overload-refused-begins.md) | An overloaded directory refused begins |
+| [KN27](bug-KN27-lost-holders.md) | A long write paid again for a lost holder |
 | [KN47](bug-KN47-listings-and-compiled-reads.md) | Listings and the reads of compiled code were not checked |
 | [KN7](bug-KN7-rows-of-a-loop.md) | `for row in a: row[:] = 1` was lost |
 | [LBL12](bug-LBL12-truncation-leaves-ragged-counts.md) | A truncation left counts that referred to samples which were gone |

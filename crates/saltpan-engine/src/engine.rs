@@ -222,11 +222,13 @@ impl Engine {
         }
         let locks: Vec<_> = request.ranges.iter().map(|range| range.intent.locks()).collect();
         let reads = request.ranges.iter().any(|range| !range.intent.writes());
+        let owner = request.owner;
         let announced = reads.then(|| returning::announce_reader(&self.0)).flatten();
         let transaction = transaction::begin(&self.0, request, leave_queue_at, false).await?;
         if let Some(announced) = announced {
             announced.await;
         }
+        transaction.wait_for_turn(owner, leave_queue_at).await;
         for (range, _) in transaction.ranges().iter().zip(locks).filter(|&(_, locks)| locks) {
             if flatten::has_many_runs(range)
                 && let Err(error) = Box::pin(flatten::flatten(&self.0, range)).await

@@ -13,6 +13,7 @@ mod calls;
 mod config;
 mod engine;
 mod external;
+mod flash_turns;
 mod maintenance;
 mod membership;
 mod node;

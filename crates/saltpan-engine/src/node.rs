@@ -21,6 +21,7 @@ use tokio::sync::{Notify, Semaphore};
 use crate::budget::ByteSemaphore;
 use crate::config::Config;
 use crate::external::state::External;
+use crate::flash_turns::FlashTurns;
 use crate::maintenance::garbage_candidates::GarbageCandidates;
 use crate::membership::aborts::Aborts;
 use crate::membership::ids::Ids;
@@ -33,6 +34,7 @@ use crate::programs::Programs;
 use crate::refusals::Refusals;
 use crate::registry::Registry;
 use crate::residents::Residents;
+use crate::shards::bulk_writers::BulkWriters;
 use crate::shards::cache::ShardCache;
 use crate::shards::cache_policy::CachePolicy;
 use crate::shards::flash_shares::FlashShares;
@@ -96,6 +98,7 @@ pub(crate) struct Node {
     pub external: External,
     /// Shards that others are sending here.
     pub inbox: Inbox,
+    pub bulk_writers: BulkWriters,
     pub partial_puts: PartialPuts,
     pub cache: ShardCache,
     pub cache_policy: Mutex<CachePolicy>,
@@ -103,6 +106,7 @@ pub(crate) struct Node {
     pub garbage_candidates: GarbageCandidates,
     /// What each user has on this flash that is not committed.
     pub flash_shares: FlashShares,
+    pub flash_turns: FlashTurns,
     pub refusals: Refusals,
     /// Lists its programs, for status.
     pub programs: OnceLock<Box<dyn Programs>>,
@@ -113,6 +117,8 @@ pub(crate) struct Node {
     /// Extents being filled or sent.
     pub outbox: Outbox,
     pub small_waits: SmallWaits,
+    /// Held by the one waiting program that asks whether holders have fallen silent.
+    pub watching_holders: tokio::sync::Mutex<()>,
     pub throughput: Throughput,
     /// Extents that no flash has taken, until their programs take the bytes back.
     pub stranded: Stranded,
@@ -174,11 +180,13 @@ impl Node {
             external: External::new(config.memory_bytes),
             frame_indexes: IndexCache::new(config.memory_bytes),
             inbox: Inbox::new(config.transfer_bytes()),
+            bulk_writers: BulkWriters::default(),
             partial_puts: PartialPuts::default(),
             cache_policy: Mutex::new(CachePolicy::new(config.memory_bytes)),
             cache: ShardCache::new(store.clone(), &config, host.metrics()),
             garbage_candidates: GarbageCandidates::default(),
             flash_shares: FlashShares::default(),
+            flash_turns: FlashTurns::new(),
             programs: OnceLock::new(),
             written_by: Mutex::default(),
             refusals: Refusals::default(),
@@ -186,6 +194,7 @@ impl Node {
             outbox: Outbox::new(config.outbox_bytes(), config.extent_bytes(config.data_shards))
                 .with_ranks_room(config.ranks_room_bytes()),
             small_waits: SmallWaits::default(),
+            watching_holders: tokio::sync::Mutex::default(),
             throughput: Throughput::new(),
             stranded: Stranded::new(config.outbox_bytes()),
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),

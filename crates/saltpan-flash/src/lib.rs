@@ -36,6 +36,7 @@ mod flusher;
 mod free_list;
 mod latency;
 mod monitor;
+mod pacer;
 mod partial;
 mod quarantine;
 mod queue;

@@ -108,6 +108,12 @@ impl ShardStore {
         self.0.catalog.lock().is_sound(*key)
     }
 
+    /// The size of a placement that is here.
+    pub fn shard_bytes(&self, key: ShardKey) -> Option<u64> {
+        let catalog = self.0.catalog.lock();
+        catalog.find(key).map(|id| catalog.record(id).len.into())
+    }
+
     /// Every placement that is here, in order, with those in quarantine.
     pub fn keys(&self) -> Vec<ShardKey> {
         self.0.catalog.lock().keys()
@@ -149,6 +155,12 @@ impl ShardStore {
         let catalog = self.0.catalog.lock();
         let usable = self.0.drive_ids().filter(|&it| !catalog.drives.is_abandoned(it));
         usable.map(|drive| self.0.drive(drive).queue.latency()).max().unwrap_or_default()
+    }
+
+    /// Says how long a small, synced put `took`, to which large transfers should yield. The drives space
+    /// those out for as long as such puts come, and are late.
+    pub fn yield_to_small_put(&self, took: Duration) {
+        self.0.drive_ids().for_each(|drive| self.0.drive(drive).queue.yield_to_small_put(took));
     }
 
     /// Whether every drive has failed, so that no shard can be put.

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::planted::Bug;
 use crate::{ExtentId, FRAME_BYTES, NodeId, PAGE_BYTES, SeriesId, TxnId};
 
 /// What a shard of `bytes` takes of its holder's flash: whole pages and, beyond four of them, more for a
@@ -39,6 +40,24 @@ impl Layout {
     /// How many holders it has.
     pub fn width(self) -> usize {
         usize::from(self.data) + usize::from(self.spare)
+    }
+
+    /// Whether an extent of this layout may be committed, in a pool that promises to survive so many
+    /// `losses`. `domains` has the failure domain of each shard that is on a node in service.
+    ///
+    /// This is the one rule behind the promise that saved bytes survive. An extent that lacks a shard must
+    /// be readable without any `losses` of its domains. One that has them all need only have that many spares:
+    /// its writer has kept them apart, unless the pool has too few domains in service for that.
+    pub fn is_protected<D: Ord>(self, losses: u8, domains: impl Iterator<Item = D>) -> bool {
+        let mut domains = Vec::from_iter(domains);
+        if domains.len() == self.width() {
+            return self.spare >= losses;
+        }
+        domains.sort_unstable();
+        let mut shards = Vec::from_iter(domains.chunk_by(D::eq).map(<[D]>::len));
+        shards.sort_unstable();
+        let losses = losses.saturating_sub(Bug::CommitTooThin.is_planted().into());
+        shards.into_iter().rev().skip(losses.into()).sum::<usize>() >= self.data.into()
     }
 
     /// The size of every shard of an extent of `extent_bytes`. Coded shards are padded with zeros.

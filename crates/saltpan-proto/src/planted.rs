@@ -28,6 +28,8 @@ pub enum Bug {
     NoFourthRecord,
     /// A joint commit also decides the ranks that were only granted their locks with its own.
     SharedOutcome,
+    /// An extent that has lost holders is committed although it would survive only one more loss.
+    CommitTooThin,
 }
 
 #[cfg(feature = "planted")]
@@ -41,9 +43,17 @@ impl Bug {
     fn from_environment() -> Option<Self> {
         use Bug::*;
         let name = std::env::var("SALTPAN_PLANTED").ok()?;
-        [AckBeforeSync, NoFencing, StaleBegin, ZerosForLost, EarlyCollection, TrustedRecovery]
-            .into_iter()
-            .find(|bug| format!("{bug:?}") == name)
+        [
+            AckBeforeSync,
+            NoFencing,
+            StaleBegin,
+            ZerosForLost,
+            EarlyCollection,
+            TrustedRecovery,
+            CommitTooThin,
+        ]
+        .into_iter()
+        .find(|bug| format!("{bug:?}") == name)
     }
 
     /// Plants it for the rest of this thread's life.

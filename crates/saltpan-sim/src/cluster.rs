@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 23] = [
+const COUNTERS: [&str; 24] = [
     "begin_batches_for_followers",
     "begins_shared",
     "hulls_given_up",
@@ -42,6 +42,7 @@ const COUNTERS: [&str; 23] = [
     "laggards_replaced",
     "leases_lost",
     "forwarded_bytes",
+    "remade_bytes",
     "repaired_bytes",
     "slow_peers_found",
     "topped_up_bytes",

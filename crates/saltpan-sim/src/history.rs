@@ -26,6 +26,8 @@ pub struct History {
     pub load: Range<Duration>,
     pub counts: BTreeMap<String, u64>,
     pub longest_recovery: Duration,
+    /// The extents that were saved although two losses would have destroyed them.
+    pub exposed: Vec<String>,
 }
 
 pub struct Txn {

@@ -18,6 +18,7 @@ mod lost_commit;
 mod nemesis;
 mod operator;
 mod program;
+mod protection;
 mod report;
 mod revisions;
 mod run;

@@ -324,7 +324,7 @@ impl Program {
         let result = txn.commit_revised(revision, COMMIT_WITHIN).await;
         tracing::debug!(target: "sim", "{} ended with {result:?}", txn.id());
         record.note(|txn, now| txn.commit_returned = Some((now, result.clone())));
-        result.map(drop)
+        result.map(|_| crate::protection::check(&self.cluster, txn))
     }
 }
 

@@ -84,6 +84,7 @@ fn every_promise_holds_under_every_fault() {
         "nodes: degraded_read_bytes",
         "nodes: forwarded_bytes",
         "nodes: leases_lost",
+        "nodes: remade_bytes",
         "nodes: repaired_bytes",
         "reads: RangeLost",
         "victims: the leader",
@@ -359,6 +360,11 @@ fn assert_caught(bug: Bug, promise: Promise) {
 #[test]
 fn acknowledging_before_the_sync_is_caught() {
     assert_caught(Bug::AckBeforeSync, Promise::Saved);
+}
+
+#[test]
+fn committing_without_a_shard_that_cannot_be_spared_is_caught() {
+    assert_caught(Bug::CommitTooThin, Promise::Saved);
 }
 
 #[test]

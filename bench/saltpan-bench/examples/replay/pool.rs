@@ -142,6 +142,7 @@ impl Member {
                 peers: Default::default(),
                 activity: sequence,
                 tasks_wanted: 0,
+                flash_claims: Default::default(),
                 tasks_done: Vec::new(),
                 repaired_bytes: 0,
             };

@@ -89,6 +89,7 @@ impl Agent {
                 has_lapsed_writers: false,
                 programs: Default::default(),
                 flash_need: None,
+                flash_claims: Default::default(),
                 holds_writes_of: Some(Vec::new()),
                 topped_up_for: Version(u64::MAX),
                 membership: self.control.last_membership().changed,

@@ -5,6 +5,7 @@ mod absences;
 mod assignments;
 mod compaction;
 mod dispatcher;
+mod flash_turns;
 mod holds;
 mod homing;
 mod joining;
@@ -25,12 +26,15 @@ mod starvation;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use saltpan_proto::directory::{DrainMode, Heartbeat, HeartbeatReply, Maintenance, Pin};
+use saltpan_proto::directory::{
+    DrainMode, FlashGrant, Heartbeat, HeartbeatReply, Maintenance, Pin,
+};
 use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::{ArrayId, Error, NodeId, Reason, Result, Version};
 
 pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
+use self::flash_turns::FlashTurns;
 use self::holds::Holds;
 use self::joining::Joining;
 use self::lapses::Lapses;
@@ -78,6 +82,7 @@ pub struct Scheduler {
     most_extent_bytes: Option<u64>,
     leases: Leases,
     lapses: Lapses,
+    flash_turns: FlashTurns,
     holds: Holds,
     joining: Joining,
     orphans: Orphans,
@@ -105,6 +110,7 @@ impl Scheduler {
             most_extent_bytes: None,
             leases,
             lapses: Lapses::default(),
+            flash_turns: FlashTurns::default(),
             holds: Holds::default(),
             joining: Joining::default(),
             orphans: Orphans::default(),
@@ -162,6 +168,7 @@ impl Scheduler {
                 / self.leases.count().max(1) as u64,
             is_full_speed: self.dispatcher.is_full_speed(clock),
             tasks: Vec::new(),
+            flash_grant: FlashGrant::default(),
         };
         if leased {
             let slow = &mut self.slow_nodes;
@@ -175,6 +182,7 @@ impl Scheduler {
             }
             self.lapses.note_heard(directory, node);
             self.dispatcher.handle_done(clock, directory, node, &heartbeat.tasks_done);
+            reply.flash_grant = self.flash_turns.handle_report(node, heartbeat.flash_claims);
             // Programs can return only to versions that are still kept for them.
             heartbeat.programs.are_awaited &=
                 directory.nodes.lapse(node).is_some_and(|it| it.keeps_versions);
@@ -188,6 +196,7 @@ impl Scheduler {
             reply.hurry = self.awaits_reports
                 || !reply.knows_pins
                 || self.leases.has_garbage(node)
+                || self.flash_turns.has_queue()
                 || self.dispatcher.has_work_for(node);
         }
         reply
@@ -236,6 +245,7 @@ impl Scheduler {
         maintenance.extend(self.holds.poll(clock, directory, &self.leases));
         maintenance.extend(self.orphans.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
+        self.flash_turns.poll(directory);
         self.most_extent_bytes = self.leases.most_extent_bytes();
         self.dispatcher.poll(clock, directory, &self.leases, self.slow_nodes.named(clock));
         self.awaits_reports = directory.arrays.awaits_horizon();

@@ -74,6 +74,7 @@ impl Leader {
             has_lapsed_writers: self.has_lapsed_writers,
             programs: self.programs.clone(),
             flash_need: None,
+            flash_claims: Default::default(),
             holds_writes_of: Some(Vec::new()),
             topped_up_for: if self.topping_up.contains(&node) {
                 Version(0)

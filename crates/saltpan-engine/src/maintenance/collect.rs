@@ -15,6 +15,7 @@ use tracing::{debug, warn};
 
 use crate::calls::unpack;
 use crate::node::{IN_ITS_TURN, Node};
+use crate::shards::collect_shard;
 
 const RECONCILE_EVERY: Duration = Duration::from_millis(500);
 const ASKED_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -57,7 +58,7 @@ pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
         !key.placed_by.is_read_only() && first_incarnation.is_some_and(|it| may_be_older(key, it))
     };
     for &key in garbage {
-        if is_held(&key) { node.store.note_unneeded(key) } else { node.delete_shard(key) }
+        if is_held(&key) { node.store.note_unneeded(key) } else { collect_shard(node, key) }
     }
 }
 

@@ -75,6 +75,7 @@ pub(super) async fn compact(
         shun: &[],
         waits_for_holders: true,
         may_commit: true,
+        is_awaited: &|| false,
         discards,
         is_needed,
         on_no_room: &drop,

@@ -95,6 +95,7 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         shun: &goal.shun,
         waits_for_holders: goal.waits_for_holders,
         may_commit: true,
+        is_awaited: &|| false,
         discards: &Discards::default(),
         is_needed: &|_, _| false,
         on_no_room: &drop,

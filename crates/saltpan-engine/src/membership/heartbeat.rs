@@ -18,6 +18,7 @@ use super::pin_reports::PinReports;
 use crate::calls::{Backoff, unpack};
 use crate::maintenance::{self, TaskRunner};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
+use crate::shards::room_for_writers;
 use crate::slowness::watch;
 
 const HURRIED: Duration = Duration::from_millis(30);
@@ -145,6 +146,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             tasks_wanted: tasks.wanted(),
             tasks_done: tasks_done.clone(),
             repaired_bytes: node.host.metrics().counter("repair_placed_bytes").get(),
+            flash_claims: node.flash_turns.report(room_for_writers(node)),
         };
         let Ok(reply) = node.control.heartbeat(heartbeat, ANSWER_WITHIN).await else {
             backoff.wait().await;
@@ -167,6 +169,7 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
             node.roster.set_most_extent_bytes(bytes);
         }
         node.lease.spare_directory_bytes.store(reply.spare_directory_bytes, Ordering::Relaxed);
+        node.flash_turns.handle_grant(reply.flash_grant);
         node.lease.is_full_speed.store(reply.is_full_speed, Ordering::Relaxed);
         if node.config.avoids_slow_nodes {
             watch::handle_answer(node, &findings, reply.slow_nodes, reply.peers_to_time);

@@ -190,6 +190,7 @@ impl Job {
     pub fn mark_ended(&self) {
         if !self.ended.swap(true, Ordering::Relaxed) {
             self.node.ids.retire(self.id);
+            self.node.flash_turns.end(self.id, self.committed.load(Ordering::Relaxed));
             if let Some(owner) = self.owner {
                 self.node.lease.ending.lock().remove(&(owner, self.id.sequence));
             }

@@ -19,6 +19,8 @@ use crate::slowness::waits::Waits;
 
 /// How long a peer that failed a call is passed over. A dead one loses its lease meanwhile.
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
+/// A holder that stays silent is found so again within this time.
+const SILENT_FOR: Duration = Duration::from_secs(1);
 /// A node that cannot be dialled asks again well within this time, for as long as it runs.
 const UNDIALLABLE_FOR: Duration = Duration::from_secs(6);
 /// A holder that was waited for in vain may stay full, so it is not waited for again for this long.
@@ -50,6 +52,7 @@ pub(crate) struct Roster {
 struct Peer {
     suspect_until: Duration,
     unreachable_until: Duration,
+    silent_until: Duration,
     without_drive_until: Duration,
     room_expected: Option<RoomExpected>,
     load: Load,
@@ -193,6 +196,24 @@ impl Roster {
 
     pub fn is_unreachable(&self, node: NodeId, now: Duration) -> bool {
         self.peers.lock().get(&node).is_some_and(|peer| now < peer.unreachable_until)
+    }
+
+    /// Notes that a holder answers nothing while others do. The network has yet to give up on it.
+    pub fn note_silent(&self, node: NodeId, now: Duration) {
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(node).or_default();
+        peer.silent_until = now + SILENT_FOR;
+        peer.suspect_until = peer.suspect_until.max(peer.silent_until);
+    }
+
+    pub fn is_silent(&self, node: NodeId, now: Duration) -> bool {
+        self.peers.lock().get(&node).is_some_and(|peer| now < peer.silent_until)
+    }
+
+    /// The nodes to which large shards are on their way.
+    pub fn backlogged(&self) -> BTreeSet<NodeId> {
+        let peers = self.peers.lock();
+        peers.iter().filter(|(_, peer)| peer.load.backlog > 0).map(|(&id, _)| id).collect()
     }
 
     /// Notes how it went to dial a node that asked for it.

@@ -21,6 +21,8 @@ pub(super) struct State {
     pub shards: BTreeMap<ShardKey, (u32, u64)>,
     pub bytes_by_user: BTreeMap<u32, Counter>,
     pub reserve: WriteReserve,
+    /// Once this much flash is in use, the leader counts on too much room here.
+    pub report_from_bytes: Option<u64>,
 }
 
 impl State {

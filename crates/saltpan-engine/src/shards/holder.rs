@@ -17,6 +17,7 @@ use super::forward::forward;
 use super::inbox::Offered;
 use super::peer::{self, Failure, PART_BYTES, Reply, Request, SMALL_BYTES, ShardPart};
 use super::referrals::Sharing;
+use super::remake::remake;
 use super::{ShardUse, admit, check_room};
 use crate::budget::Reservation;
 use crate::membership::dial_back;
@@ -48,7 +49,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             let room = credit.and_then(|credit| node.inbox.redeem(credit));
             put(node, key, counted(body, room), synced, payer).await?
         }
-        Request::OfferPart => grant_credit(node, PART_BYTES).await?,
+        Request::OfferPart => grant_credit(node, PART_BYTES, Payer::Repair).await?,
         Request::PutPart { key, len, offset, credit } => {
             let _room = node.inbox.redeem(credit);
             put_part(node, (key, len), offset, body).await?
@@ -58,6 +59,7 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             let full_percent = node.roster.load(order.to).full_percent;
             Reply::Stored { incarnation, full_percent, flash_time: Duration::ZERO }
         }
+        Request::Remake(order) => Reply::Remade(Box::pin(remake(node, &order)).await?),
         Request::Confirm { key } => acknowledge(node, key, Duration::ZERO)?,
         Request::Read { parts, sharing } => match refer(node, &parts, sharing) {
             Some(source) => Reply::Referred(source),
@@ -98,11 +100,11 @@ async fn offer(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> 
         return Err(Failure::Full);
     }
     check_room(node, payer, bytes)?;
-    grant_credit(node, bytes).await
+    grant_credit(node, bytes, payer).await
 }
 
-async fn grant_credit(node: &Node, bytes: u64) -> Result<Reply, Failure> {
-    match node.inbox.offer(bytes, || node.host.now()).await {
+async fn grant_credit(node: &Node, bytes: u64, payer: Payer) -> Result<Reply, Failure> {
+    match node.inbox.offer(bytes, node.bulk_writers.turn(payer), || node.host.now()).await {
         Offered::Credit(credit) => Ok(Reply::Credit(credit)),
         Offered::Busy => Ok(Reply::Busy),
         Offered::Stalled => Err(Failure::Unresponsive),
@@ -131,6 +133,9 @@ async fn put(
         if u64::from(key.name.extent.number()) < RINGS {
             node.lease.expect_garbage(node.host.now());
         }
+        node.bulk_writers.note_large_shard(payer, node.host.now());
+    } else if synced && node.bulk_writers.should_yield_to(payer, node.host.now()) {
+        node.store.yield_to_small_put(flash_time);
     }
     node.count("shards_received_bytes", bytes);
     acknowledge(node, key, flash_time)

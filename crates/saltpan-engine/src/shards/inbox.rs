@@ -40,10 +40,20 @@ impl Inbox {
         Self { room: ByteSemaphore::new(bytes), state: Mutex::default() }
     }
 
-    pub(super) async fn offer(&self, bytes: u64, now: impl Fn() -> Duration) -> Offered {
+    /// It waits for room only once it has its `turn`.
+    pub(super) async fn offer(
+        &self,
+        bytes: u64,
+        turn: impl Future,
+        now: impl Fn() -> Duration,
+    ) -> Offered {
         let asked = now();
         self.state.lock().unused.retain(|_, (_, granted)| asked < *granted + CREDIT_LASTS);
-        let reserved = timeout(ANSWER_WITHIN, self.room.reserve(bytes)).await;
+        let reserve = async {
+            let _turn = turn.await;
+            self.room.reserve(bytes).await
+        };
+        let reserved = timeout(ANSWER_WITHIN, reserve).await;
         let (mut state, now) = (self.state.lock(), now());
         match reserved {
             Ok(reservation) => {

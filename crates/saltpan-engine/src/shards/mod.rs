@@ -1,5 +1,6 @@
 //! Extents as shards on nodes: choosing holders, sending, holding, and fetching back.
 
+pub(crate) mod bulk_writers;
 pub(crate) mod cache;
 pub(crate) mod cache_policy;
 mod coding;
@@ -28,11 +29,13 @@ mod protect;
 mod reader;
 pub(crate) mod rebuild;
 pub(crate) mod referrals;
+mod remake;
 pub(crate) mod rereads;
 mod room;
 #[cfg(test)]
 mod samples;
 pub(crate) mod series_cache;
+mod silence;
 pub(crate) mod small_waits;
 mod stored;
 mod write_reserve;
@@ -51,5 +54,6 @@ pub(crate) use protect::{Contents, Protector, finish, planned_extent_bytes};
 pub use read_queue::Sources;
 pub(crate) use read_queue::{ReadQueue, Route};
 pub(crate) use reader::refresh;
-pub(crate) use room::{ShardUse, admit, check_room};
+pub(crate) use room::{ShardUse, admit, check_room, collect_shard, room_for_writers};
+pub(crate) use silence::watch_holders;
 pub(crate) use stored::Stored;

@@ -10,7 +10,7 @@ use saltpan_flash::StoreError;
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
-use saltpan_proto::{BLOCK_BYTES, Incarnation, NodeId, ShardKey, ShardName, TxnId};
+use saltpan_proto::{BLOCK_BYTES, Extent, Incarnation, Layout, NodeId, ShardKey, ShardName, TxnId};
 use saltpan_runtime::{Destination, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -73,6 +73,8 @@ pub(super) enum Request {
     DialBack { caller: NodeId, address: String },
     /// From a repair. Answered with the new holder's answer to a `Put`.
     Forward(Forward),
+    /// From a writer that has lost a holder. Answered by `Remade` or `Failed`.
+    Remake(Remake),
 }
 
 impl Request {
@@ -107,6 +109,8 @@ pub(super) enum Reply {
     PartWritten,
     Echo(Bytes),
     Dialled(Dialled),
+    /// How each target answered its put.
+    Remade(Vec<Result<Incarnation, Failure>>),
 }
 
 /// Asks a node to put its shard of this name and length on another, under `key`.
@@ -116,6 +120,17 @@ pub(super) struct Forward {
     pub len: u64,
     pub to: NodeId,
     pub synced: bool,
+}
+
+/// Asks a node to read an `extent`, and to put some of its shards in a `layout` on other nodes, for a `job`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Remake {
+    pub extent: Extent,
+    pub layout: Layout,
+    /// Each with its position in that layout.
+    pub targets: Vec<(usize, NodeId)>,
+    pub job: TxnId,
+    pub payer: Payer,
 }
 
 /// How it went to dial a node that asked for it.
@@ -434,6 +449,18 @@ pub(crate) async fn dial_back(node: &Node, peer: NodeId) -> Dialled {
 pub(super) async fn forward(node: &Node, source: NodeId, order: Forward) -> Option<Incarnation> {
     let reply = probe(node, source, &Request::Forward(order)).await?;
     acknowledgement(node, order.to, order.len, reply).ok()
+}
+
+/// Has `maker` carry out an order, and gives each target's answer. With none, any of them may be to blame.
+pub(super) async fn remake(
+    node: &Node,
+    maker: NodeId,
+    order: Remake,
+) -> Vec<Result<Incarnation, Failure>> {
+    match probe(node, maker, &Request::Remake(order)).await {
+        Some(Reply::Remade(answers)) => answers,
+        _ => Vec::new(),
+    }
 }
 
 /// A call whose time and outcome are not held against the peer.

@@ -62,6 +62,9 @@ pub(crate) fn admit(
     let freed_bytes = if payer == Payer::Repair { replaced_bytes(node, key, bytes) } else { 0 };
     let room = check(node, &mut state, (payer, shard_use), bytes, freed_bytes)?;
     *node.written_by.lock().entry(payer).or_default() += bytes;
+    if state.report_from_bytes.take_if(|&mut from| used_bytes(node) + bytes > from).is_some() {
+        node.lease.news.notify_one();
+    }
     let mut admitted = Admitted { shares: &node.flash_shares, key: None };
     if room == Room::WriteReserve && !node.store.contains(&key) {
         state.reserve.charge(payer, key, on_flash(bytes));
@@ -78,6 +81,50 @@ pub(crate) fn admit(
 /// Whether a shard of `bytes` for a commit could be admitted now. What it replaces is not yet known.
 pub(crate) fn check_room(node: &Node, payer: Payer, bytes: u64) -> Result<(), Failure> {
     check(node, &mut node.flash_shares.0.lock(), (payer, ShardUse::Commit), bytes, bytes).map(drop)
+}
+
+/// For a heartbeat: about how much a user who has nothing uncommitted here could be given now. The next
+/// heartbeat comes early if an eighth of that goes.
+pub(crate) fn room_for_writers(node: &Node) -> u64 {
+    let (capacity_bytes, used_bytes) = (node.store.capacity_bytes(), used_bytes(node));
+    let ordinary_bytes = (capacity_bytes / 100 * USERS_FLASH_PERCENT).saturating_sub(used_bytes);
+    let mut state = node.flash_shares.0.lock();
+    let room_bytes = (ordinary_bytes + state.reserve.free_bytes())
+        .min(capacity_bytes.saturating_sub(used_bytes));
+    state.report_from_bytes = Some(used_bytes + room_bytes / 8).filter(|_| room_bytes > 0);
+    room_bytes
+}
+
+/// Frees a shard that the directory has called garbage. If it was of an old version, writers get its room back.
+pub(crate) fn collect_shard(node: &Node, key: ShardKey) {
+    // Repair frees one cut of an extent only once another has taken the room.
+    let is_only_cut = node.store.keys_of(key.name.extent..=key.name.extent) == [key];
+    let bytes = node.store.shard_bytes(key).filter(|_| is_only_cut);
+    let users_bytes = node.store.capacity_bytes() / 100 * USERS_FLASH_PERCENT;
+    let mut state = node.flash_shares.0.lock();
+    if let Some(bytes) = bytes.filter(|_| !state.shards.contains_key(&key)) {
+        let freed_bytes = on_flash(bytes) + repaired_by_rewrite(node, bytes);
+        let freed_bytes = freed_bytes.saturating_sub(state.reserve.release(key));
+        state.reserve.handle_freed(freed_bytes, used_bytes(node).saturating_sub(users_bytes));
+    }
+    drop(state);
+    node.delete_shard(key);
+}
+
+/// While data lacks shards, a rewrite adds more to the nodes in service than it frees there, which repair
+/// would have added otherwise. This is at most so much for `freed_bytes`, if stripes get narrower too.
+fn repaired_by_rewrite(node: &Node, freed_bytes: u64) -> u64 {
+    if !node.flash_turns.is_repair_due() {
+        return 0;
+    }
+    let serving = node.roster.membership().members.values().filter(|it| it.takes_shards()).count();
+    2 * freed_bytes * count_nodes_out(node) as u64 / serving.max(1) as u64
+}
+
+/// Cached shards give way to any other.
+fn used_bytes(node: &Node) -> u64 {
+    let free_bytes = node.store.free_bytes().saturating_add(node.cache.bytes());
+    node.store.capacity_bytes().saturating_sub(free_bytes)
 }
 
 /// `freed_bytes` are those that a repair will free here once it is published.
@@ -99,7 +146,7 @@ fn check(
     node.cache.make_room(bytes);
     let capacity_bytes = node.store.capacity_bytes();
     let room_bytes = capacity_bytes / 100 * percent;
-    let used_bytes = (capacity_bytes - node.store.free_bytes()).saturating_sub(node.cache.bytes());
+    let used_bytes = used_bytes(node);
     let (total_bytes, nodes_out) = (used_bytes.saturating_add(bytes), count_nodes_out(node));
     state.reserve.follow(nodes_out, used_bytes, capacity_bytes);
     if payer == Payer::Repair {

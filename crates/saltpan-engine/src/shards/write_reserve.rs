@@ -2,7 +2,8 @@
 //!
 //! While a node is out, the others fill up, with repair and with writes that the directory charges against
 //! the whole pool's flash. Repair leaves this reserve alone, and a writer who is given no other room gets a
-//! share of it. A shard counts against that share even once it is committed, so nobody can take all of it.
+//! share of it. A shard counts against that share even once it is committed, so nobody can take all of it,
+//! until as much flash has been freed. So a rewrite gives back what it took, and can be repeated for ever.
 
 use std::collections::BTreeMap;
 
@@ -21,8 +22,12 @@ const FACTOR: u64 = 3;
 pub(super) struct WriteReserve {
     /// Zero while it is closed.
     room_bytes: u64,
+    /// Room that was freed here while its rewrite went to other nodes, and that users cannot get otherwise.
+    extra_bytes: u64,
     used_bytes: u64,
-    shards: BTreeMap<ShardKey, (Payer, u64)>,
+    /// Numbered as they came.
+    charges: BTreeMap<u64, (ShardKey, Payer, u64)>,
+    numbers: BTreeMap<ShardKey, u64>,
     bytes_by_payer: BTreeMap<Payer, u64>,
 }
 
@@ -42,23 +47,46 @@ impl WriteReserve {
         self.room_bytes.min(most_bytes).saturating_sub(self.used_bytes)
     }
 
+    /// What a writer who has none of it yet could take.
+    pub fn free_bytes(&self) -> u64 {
+        (self.room_bytes + self.extra_bytes).saturating_sub(self.used_bytes) / (FACTOR + 1) * FACTOR
+    }
+
     pub fn has_room(&self, payer: Payer, bytes: u64) -> bool {
         let held_bytes = self.bytes_by_payer.get(&payer).copied().unwrap_or(0);
-        is_within_share(held_bytes + bytes, self.used_bytes + bytes, self.room_bytes, FACTOR)
+        let room_bytes = self.room_bytes + self.extra_bytes;
+        is_within_share(held_bytes + bytes, self.used_bytes + bytes, room_bytes, FACTOR)
     }
 
     pub fn charge(&mut self, payer: Payer, key: ShardKey, bytes: u64) {
         self.release(key);
-        self.shards.insert(key, (payer, bytes));
+        let number = self.charges.last_key_value().map_or(0, |(last, _)| last + 1);
+        self.charges.insert(number, (key, payer, bytes));
+        self.numbers.insert(key, number);
         *self.bytes_by_payer.entry(payer).or_default() += bytes;
         self.used_bytes += bytes;
     }
 
-    pub fn release(&mut self, key: ShardKey) {
-        if let Some((payer, bytes)) = self.shards.remove(&key) {
-            self.bytes_by_payer.entry(payer).and_modify(|held| *held -= bytes);
-            self.used_bytes -= bytes;
+    /// Gives what the shard was charged.
+    pub fn release(&mut self, key: ShardKey) -> u64 {
+        let charge = self.numbers.remove(&key).and_then(|number| self.charges.remove(&number));
+        let Some((_, payer, bytes)) = charge else { return 0 };
+        self.bytes_by_payer.entry(payer).and_modify(|held| *held -= bytes);
+        self.used_bytes -= bytes;
+        bytes
+    }
+
+    /// An old version's shard has been freed. The newest charges go, as they are likeliest to be its rewrite's.
+    /// The node was `excess_bytes` over the users' part of its flash.
+    pub fn handle_freed(&mut self, mut freed_bytes: u64, excess_bytes: u64) {
+        while let Some((_, &(key, payer, bytes))) = self.charges.last_key_value() {
+            if bytes > freed_bytes {
+                return self.charge(payer, key, bytes - freed_bytes);
+            }
+            freed_bytes -= self.release(key);
         }
+        self.extra_bytes =
+            (self.extra_bytes + freed_bytes.min(excess_bytes)).min(2 * self.room_bytes);
     }
 }
 

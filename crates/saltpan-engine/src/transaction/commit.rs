@@ -1,5 +1,5 @@
-//! Commit and abort. A commit is proposed only once every extent is *protected*: each of its
-//! holders has answered its put, which it does after the fsync (see `shards/holder.rs`).
+//! Commit and abort. A commit is proposed only once every extent is *protected*: enough holders for
+//! `Layout::is_protected` have answered their puts, which they do after the fsync (see `shards/holder.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

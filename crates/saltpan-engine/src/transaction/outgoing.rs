@@ -20,6 +20,8 @@ use crate::node::Node;
 use crate::shards::{Placed, has_lapsed};
 
 const REPAIRED_AT_ONCE: usize = 4;
+/// While a transaction may commit, its holders share the work: about two extents each, in a wide stripe.
+const MOST_SHARED_OUT: usize = 32;
 /// How long each new extent gives way to a top-up.
 const GIVE_WAY_FOR: Duration = Duration::from_millis(300);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -108,7 +110,24 @@ impl Outgoing {
         };
         let extents: Vec<_> = self.extents().into_iter().filter(needs_it).collect();
         let repairs = stream::iter(extents).map(|extent| async move { extent.repair(doubt).await });
-        repairs.buffer_unordered(REPAIRED_AT_ONCE).try_collect().await
+        repairs.buffer_unordered(self.shared_out()).try_collect().await
+    }
+
+    /// Gives the stripes that are protected but lack a shard that one back, so that another loss costs nothing.
+    async fn restore(&self) {
+        let lacks_shard = |it: &Arc<OpenExtent>| it.placed().is_some_and(|it| !it.is_full());
+        let extents = self.extents().into_iter().filter(lacks_shard);
+        let extents = Vec::from_iter(extents.map(|it| Arc::downgrade(&it)));
+        let restore = |extent: Weak<OpenExtent>| async move {
+            if let Some(extent) = extent.upgrade() {
+                extent.restore().await;
+            }
+        };
+        stream::iter(extents).for_each_concurrent(self.shared_out() / 2, restore).await;
+    }
+
+    fn shared_out(&self) -> usize {
+        (2 * self.node.roster.membership().members.len()).clamp(REPAIRED_AT_ONCE, MOST_SHARED_OUT)
     }
 
     /// Places anew, on other nodes, these shards that their holders have lost.
@@ -303,6 +322,16 @@ async fn top_up(outgoing: Weak<Outgoing>) {
                 || repaired.is_err()
                 || outgoing.topped_up_for(&now) < now.changed
                 || outgoing.lacks_holders(&now);
+            if repaired.is_ok() && outgoing.may_yet_commit() {
+                let mut later = membership.clone();
+                tokio::select! {
+                    biased;
+                    () = outgoing.until_ended() => {}
+                    () = outgoing.until_doomed() => {}
+                    _ = later.changed() => {}
+                    () = outgoing.restore() => {}
+                }
+            }
         }
     }
 }

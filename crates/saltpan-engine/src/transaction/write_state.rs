@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, ExtentId, Outcome, Result, TxnId, Version};
+use saltpan_proto::{Error, ExtentId, Outcome, Result, Size, TxnId, Version};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::node::Node;
 
 /// An extent that waits for flash tries again within this long.
 const NO_ROOM_FOR: Duration = Duration::from_secs(1);
+/// By then, what the leader says of the flash allows for all that was deleted before.
+const LEADER_KNOWS_WITHIN: Duration = Duration::from_millis(200);
 
 /// The forks of a range, as a stranded extent that they have inherited knows them.
 pub(super) trait Heirs: Send + Sync {
@@ -33,6 +36,7 @@ pub(super) struct WriteState {
     state: Mutex<State>,
     in_flight: watch::Sender<usize>,
     is_doomed: watch::Sender<bool>,
+    has_ended: watch::Sender<bool>,
     /// Its failure, once one of its extents is stranded.
     stranded: watch::Sender<Option<Error>>,
 }
@@ -62,6 +66,19 @@ struct State {
     foreseen_bytes: u64,
     /// When an extent last had to wait for flash, and why.
     no_room: Option<(Duration, Error)>,
+    /// Since when they have had to, without a break.
+    no_room_since: Option<Instant>,
+    /// What its extents take of the pool's flash, apart from those that were overwritten.
+    placed_bytes: u64,
+}
+
+/// Counts an extent's flash for its transaction.
+pub(super) struct OnFlash(Arc<WriteState>, u64);
+
+impl Drop for OnFlash {
+    fn drop(&mut self) {
+        self.0.state.lock().placed_bytes -= self.1;
+    }
 }
 
 /// An end call that is under way.
@@ -102,12 +119,36 @@ impl WriteState {
             state: Mutex::default(),
             in_flight: watch::Sender::new(0),
             is_doomed: watch::Sender::new(false),
+            has_ended: watch::Sender::new(false),
             stranded: watch::Sender::new(None),
         })
     }
 
+    /// An extent must wait for flash, which would end in `error`. If no wait could help, that is now.
     pub fn note_no_room(&self, error: Error) {
-        self.state.lock().no_room = Some((self.node.host.now(), error));
+        self.node.flash_turns.note_no_room(self.id);
+        let is_first = self.lack_of_room().is_none();
+        let mut state = self.state.lock();
+        let since = state.no_room_since.filter(|_| !is_first).unwrap_or_else(Instant::now);
+        (state.no_room, state.no_room_since) = (Some((self.node.host.now(), error)), Some(since));
+        // Holders turn a write down a little before it has all that the leader counts.
+        let least_bytes = state.foreseen_bytes.max(state.placed_bytes + state.placed_bytes / 8);
+        drop(state);
+        let most_bytes = self.node.flash_turns.most_bytes(since + LEADER_KNOWS_WITHIN);
+        if let Some(most_bytes) = most_bytes.filter(|&most_bytes| least_bytes > most_bytes) {
+            self.doom(Error::no_space(format!(
+                "too few nodes have free flash: this write is too large for the {} that the pool has \
+                 left; delete arrays or snapshots, write less at a time, or add nodes",
+                Size(most_bytes)
+            )));
+        }
+    }
+
+    /// An extent has been placed for the first time, and takes `bytes` of flash until the result is dropped.
+    pub fn note_placed(self: &Arc<Self>, bytes: u64) -> OnFlash {
+        self.node.flash_turns.note_placed(self.id, bytes);
+        self.state.lock().placed_bytes += bytes;
+        OnFlash(self.clone(), bytes)
     }
 
     /// Why an extent is waiting for flash, if one is.
@@ -137,7 +178,13 @@ impl WriteState {
 
     /// Takes no more writes. True for the first caller only.
     pub fn end(&self) -> bool {
-        !std::mem::replace(&mut self.state.lock().ended, true)
+        let is_first = !std::mem::replace(&mut self.state.lock().ended, true);
+        self.has_ended.send_replace(true);
+        is_first
+    }
+
+    pub async fn until_ended(&self) {
+        let _ = self.has_ended.subscribe().wait_for(|&has| has).await;
     }
 
     /// Must come before [`Self::end`].

@@ -116,7 +116,6 @@ fn a_write_that_outlasts_an_end_call_commits() {
 }
 
 #[test]
-#[should_panic(expected = "could not be saved in time")] // Known issue KN27.
 fn so_it_does_if_it_loses_a_holder_just_before_its_end() {
     commit_a_long_write(true);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Membership, PeerReport, Slowness};
+use super::{FlashClaims, FlashGrant, Membership, PeerReport, Slowness};
 use crate::{ArrayId, Extent, ExtentId, Garbage, Incarnation, Layout, NodeId, Version};
 
 /// A disk that serves its calls sooner than this is called slow only if it keeps its peers waiting.
@@ -143,6 +143,9 @@ pub struct Heartbeat {
     /// Counts the bytes of the extents whose shards its tasks have placed.
     #[serde(default)]
     pub repaired_bytes: u64,
+    /// Its free flash, and what its large writes claim.
+    #[serde(default)]
+    pub flash_claims: FlashClaims,
 }
 
 /// The leader's answer.
@@ -175,6 +178,9 @@ pub struct HeartbeatReply {
     pub is_full_speed: bool,
     /// Background work, each with a number.
     pub tasks: Vec<(u64, Task)>,
+    /// What its large writes may claim.
+    #[serde(default)]
+    pub flash_grant: FlashGrant,
 }
 
 /// Background work that the leader hands to a node.

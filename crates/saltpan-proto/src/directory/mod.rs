@@ -4,6 +4,7 @@
 //! too frequent to log: leases, pins and tasks.
 
 mod command;
+mod flash_turns;
 mod heartbeat;
 mod joint;
 mod membership;
@@ -17,6 +18,7 @@ pub use command::{
     Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Revised,
     SeenLength, Stage,
 };
+pub use flash_turns::{FlashClaims, FlashGrant};
 pub use heartbeat::{
     Coding, FlashNeed, Heartbeat, HeartbeatReply, Pin, PinReport, ProgramNeeds, REBOOT_GRACE,
     RESTART_GRACE, Rewrite, SLOW_FLASH_LATENCY, Task, heartbeat_interval, least_heartbeat_interval,

@@ -5,10 +5,13 @@ mod order;
 mod service;
 
 pub use self::service::longest_stall;
-use crate::Violation;
 use crate::history::History;
+use crate::{Promise, Violation};
 
 pub fn check(history: &History) -> Result<(), Violation> {
+    if let Some(exposed) = history.exposed.first() {
+        return Promise::Saved.broken(format!("{exposed}, which would not survive two losses"));
+    }
     order::check_outcomes(history)?;
     order::check_real_time(history)?;
     contents::check(history)?;

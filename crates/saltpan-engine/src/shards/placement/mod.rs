@@ -109,6 +109,18 @@ impl Candidates<'_> {
         }
     }
 
+    /// Whether an extent of `layout` may be committed on just these `holders`.
+    pub fn protects(
+        &self,
+        protection: Protection,
+        layout: Layout,
+        holders: impl Iterator<Item = NodeId>,
+    ) -> bool {
+        let by_domain = self.has_enough_domains();
+        layout
+            .is_protected(self.spares_due(protection), holders.map(|id| self.domain(id, by_domain)))
+    }
+
     /// A holder for each position: the one in `kept` if there is one, else a new one. `near` is
     /// among them if it can be, so that a writer's first copy is local.
     pub fn fill(&self, kept: &[Option<NodeId>], near: NodeId) -> Option<Vec<NodeId>> {

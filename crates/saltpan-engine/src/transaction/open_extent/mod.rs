@@ -12,8 +12,8 @@ mod stranding;
 mod top_up;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use saltpan_proto::{BLOCK_BYTES, Error, Extent, ExtentId, NodeId, Result, Series
 
 use self::filling::seal_when_idle;
 use self::stranding::reserve;
-use super::write_state::WriteState;
+use super::write_state::{OnFlash, WriteState};
 use crate::budget::Reservation;
 use crate::config::{RANK_EXTENT_BYTES, THREAD_EXTENT_BYTES};
 use crate::node::Node;
@@ -40,6 +40,7 @@ pub(super) struct OpenExtent {
     /// The commit and the background top-up take turns.
     repairing: tokio::sync::Mutex<()>,
     discards: Discards,
+    on_flash: OnceLock<OnFlash>,
     /// Its last top-up could not read it.
     is_lost: AtomicBool,
     /// It was stranded, and has gone to this node's flash although its user's share of that is full.
@@ -150,6 +151,7 @@ impl OpenExtent {
             stage: stage.into(),
             repairing: <_>::default(),
             discards: Discards::default(),
+            on_flash: OnceLock::new(),
             is_lost: false.into(),
             is_beyond_share: false.into(),
             hold: Mutex::default(),

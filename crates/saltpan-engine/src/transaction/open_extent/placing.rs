@@ -90,29 +90,39 @@ impl OpenExtent {
         if job.is_read_only() {
             return self.spill(placed, bytes, job).await;
         }
-        let (payer, protection) = (self.txn.payer, self.protection);
-        let (near, foreseen_bytes) = (node.config.node, self.txn.foreseen_bytes());
-        let (discards, is_needed) = (&self.discards, &|holder, key| self.needs(holder, key));
-        let on_no_room = &|error| self.txn.note_no_room(error);
+        node.count("extents_placed", 1);
+        let is_saved = self.protection == Protection::Saved;
+        let sending = is_saved.then(|| node.throughput.start(bytes.len()));
+        let protect = self.with_protector(shun, async |it| it.protect(placed, &bytes).await);
+        let placed = node.timed("extent_place_us", protect).await?;
+        sending.flatten().into_iter().for_each(Sending::finish);
+        let flash_bytes = placed.extent.shard_bytes() * placed.extent.layout.width() as u64;
+        self.on_flash.get_or_init(|| self.txn.note_placed(flash_bytes));
+        Ok(placed)
+    }
+
+    /// Does some `work` that places its shards, on other nodes than those to `shun`.
+    pub(super) async fn with_protector<T>(
+        &self,
+        shun: &[NodeId],
+        work: impl AsyncFnOnce(&Protector<'_>) -> T,
+    ) -> T {
         let protector = Protector {
-            node,
-            job,
-            payer,
-            protection,
-            foreseen_bytes,
-            near,
+            node: &self.txn.node,
+            job: self.txn.id,
+            payer: self.txn.payer,
+            protection: self.protection,
+            foreseen_bytes: self.txn.foreseen_bytes(),
+            near: self.txn.node.config.node,
             shun,
             waits_for_holders: true,
             may_commit: self.txn.may_yet_commit(),
-            discards,
-            is_needed,
-            on_no_room,
+            is_awaited: &|| self.txn.is_committing(),
+            discards: &self.discards,
+            is_needed: &|holder, key| self.needs(holder, key),
+            on_no_room: &|error| self.txn.note_no_room(error),
         };
-        node.count("extents_placed", 1);
-        let sending = (protection == Protection::Saved).then(|| node.throughput.start(bytes.len()));
-        let placed = node.timed("extent_place_us", protector.protect(placed, &bytes)).await?;
-        sending.flatten().into_iter().for_each(Sending::finish);
-        Ok(placed)
+        work(&protector).await
     }
 
     /// Whether a shard is one of its present ones, or may be in a record. Records are made only once

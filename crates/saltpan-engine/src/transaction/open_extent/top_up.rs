@@ -1,6 +1,5 @@
 //! Keeping a placed extent protected while its transaction is open, as holders fail or leave.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -16,7 +15,8 @@ impl OpenExtent {
         self.is_lost.load(Ordering::Relaxed)
     }
 
-    /// Replaces or reconfirms the holders that are in `doubt`, and replaces those that share a domain.
+    /// Reconfirms or gives up the holders that are in `doubt`, and gives up those that share a domain. They
+    /// are replaced if it is not protected without them.
     pub async fn repair(&self, doubt: impl Fn(NodeId, Incarnation) -> bool) -> Result<()> {
         self.repair_for(KEEP_TRYING_FOR, doubt).await
     }
@@ -43,14 +43,19 @@ impl OpenExtent {
         self.top_up(placed, location, nodes, KEEP_TRYING_FOR).await
     }
 
-    /// Whether it was placed with fewer spares than the pool now asks for.
+    /// Gives a stripe back the shard that it can spare, if a node can take that. No commit needs this.
+    pub async fn restore(&self) {
+        let _turn = self.repairing.lock().await;
+        let Some((mut placed, location)) = self.located() else { return };
+        let (before, _placement) = (placed.extent.clone(), self.txn.note_placement());
+        self.with_protector(&[], async |it| it.delegate(&mut placed, before, false).await).await;
+        location.update(placed.extent.clone());
+        *self.stage.lock() = Stage::Placed(placed, location);
+    }
+
+    /// Whether it has fewer spares than the pool now asks for.
     pub fn lacks_spares(&self) -> bool {
-        let roster = &self.txn.node.roster;
-        self.placed().is_some_and(|placed| {
-            let due =
-                roster.with_candidates(&BTreeSet::new(), 0, |it| it.spares_due(self.protection));
-            placed.extent.layout.spare < due
-        })
+        self.placed().is_some_and(|it| !it.is_protected(&self.txn.node, self.protection))
     }
 
     /// Whether the pool, as it is now, would give it more holders or keep them further apart.
@@ -67,7 +72,16 @@ impl OpenExtent {
         patience: Duration,
     ) -> Result<()> {
         let (node, _placement) = (&self.txn.node, self.txn.note_placement());
-        if !placed.is_full() || self.lacks_spares() {
+        let must_change = !placed.is_protected(node, self.protection);
+        if must_change && placed.extent.stored_len() >= node.config.least_coded_bytes {
+            // Those that have been given up may not have their shards, so they are a last resort.
+            let is_readable = placed.extent.spares(|_| true) >= 0;
+            let before =
+                if is_readable { placed.extent.clone() } else { (*location.extent()).clone() };
+            self.with_protector(shun, async |it| it.delegate(&mut placed, before, true).await)
+                .await;
+        }
+        if !placed.is_protected(node, self.protection) {
             let whole =
                 fetch_whole(patience, node, &location, false, (self.txn.payer, self.protection))
                     .await;
@@ -78,9 +92,14 @@ impl OpenExtent {
                 )
             })?;
             placed = self.place(placed, bytes, shun).await?;
+        }
+        if must_change {
+            self.is_lost.store(false, Ordering::Relaxed);
             // Repair may have moved what it has staged, and readers have heard of that.
             placed.extent.generation = location.extent().generation;
             node.count("topped_up_bytes", placed.extent.len);
+        } else if !placed.is_full() {
+            node.count("stripes_thinned", 1);
         }
         location.update(placed.extent.clone());
         let before = self.placed().map(|it| Vec::from_iter(it.extent.shards()));
