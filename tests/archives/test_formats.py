@@ -1,5 +1,6 @@
 """Files that are imported in place read as they do when they are copied."""
 
+import itertools
 import shutil
 import warnings
 from pathlib import Path
@@ -91,6 +92,47 @@ def test_a_chunk_that_skipped_its_filter(pool, folder):
         made.id.write_direct_chunk((0, 0), values[:4].tobytes(), filter_mask=1)
     import_both(pool, [path])
     assert_in_place(pool.open("d/v"), values)
+
+
+@pytest.mark.parametrize("libver", ["earliest", "latest"])
+@pytest.mark.parametrize("storage", ["plain", "early", "gzip"])
+def test_arc1_every_kind_of_hdf5_index(pool, folder, monkeypatch, libver, storage):
+    """Each axis is fixed, may grow, or is unlimited. No sample helps to find a wrong listing."""
+    monkeypatch.setattr(_tables, "_sample", lambda *_: None)
+    values, expected, copied = field(shape=(4, 6, 5)), {}, set()
+    written = {"all": np.s_[:], "first": np.s_[:, :2, :2], "last": np.s_[2:, 4:]}
+    with h5py.File(path := folder / "a.h5", "w", libver=(libver, "latest")) as file:
+        limits = itertools.product(*((n, 2 * n + 1, None) for n in values.shape))
+        cases = [((2, 2, 2), it) for it in limits] + [(values.shape, values.shape)]
+        for number, (chunks, most) in enumerate(cases):
+            for part, index in written.items():
+                settings = h5py.h5p.create(h5py.h5p.DATASET_CREATE)
+                if storage == "early":
+                    settings.set_alloc_time(h5py.h5d.ALLOC_TIME_EARLY)
+                options = {"chunks": chunks, "maxshape": most, "dcpl": settings, "fillvalue": 0}
+                options |= {"compression": "gzip"} if storage == "gzip" else {}
+                made = file.create_dataset(name := f"{part}{number}", (4, 6, 5), "f4", **options)
+                made[index] = values[index]
+                expected[name] = made[...]
+                if libver == "latest" and most.count(None) == 1 and most[0]:
+                    copied.add(name)
+    with warnings.catch_warnings(record=True, action="always") as said:
+        import_files(pool, [path], "d", in_place=True)
+    assert sum("lists its chunks wrongly" in str(it.message) for it in said) == len(copied)
+    for name, right in expected.items():
+        np.testing.assert_array_equal((array := pool.open(f"d/{name}"))[...], right, name)
+        assert array.external_bytes == (0 if name in copied else array.nbytes), name
+
+
+def test_arc1_a_listing_that_reads_do_not_bear_out_is_not_used(pool, folder, monkeypatch):
+    monkeypatch.setattr(_tables, "_sample", lambda *_: None)
+    monkeypatch.setattr("saltpan.transfer.in_place._netcdf._is_listed_right", lambda *_: True)
+    values = field(shape=(40, 60))
+    with h5py.File(path := folder / "a.h5", "w", libver="latest") as file:
+        file.create_dataset("v", data=values, chunks=(10, 60), maxshape=(40, None))
+    with warnings.catch_warnings(action="ignore"):  # A later HDF5 may list them right.
+        import_files(pool, [path], "d", in_place=True)
+    np.testing.assert_array_equal(pool.open("d/v")[...], values)
 
 
 def _blosc(cname, shuffle):

@@ -26,6 +26,8 @@ from saltpan.transfer.in_place._chunks import (
 
 _CONTIGUOUS, _CHUNKED, _ENUM, _SHUFFLE = 1, 2, 8, 2
 _FILTERS = {1: "Zlib", 3: "Fletcher32", 32001: "Blosc", 32015: "Zstd"}
+_B_TREE, _SINGLE, _IMPLICIT, _FIXED_ARRAY, _EXTENSIBLE_ARRAY, _B_TREE_2 = range(6)
+_UNLIMITED = 2**64 - 1
 _LISTS_CHUNKS_FROM = (1, 14, 1)
 """Earlier versions of HDF5 have no `H5Dchunk_iter`, or one that gives other numbers."""
 _Visitor = ctypes.CFUNCTYPE(
@@ -103,20 +105,7 @@ class _Hdf5(_hdf5.File):
         if _C.H5Pget_chunk_opts(settings, ctypes.byref(options)) < 0 or options.value:
             raise UnfitError("the chunks at its edges are not filtered")
         shape, filters = tuple(lengths[:axes]), _filters(settings)
-        listed: dict[Numbers, tuple[int, int, int]] = {}
-
-        def note(corner: Any, skipped: int, offset: int, size: int, _: object) -> int:
-            listed[tuple(corner[:axes])] = skipped, offset, size
-            return 0
-
-        # An exception in a callback is only printed, and a chunk that is missed would read as fill.
-        count, space = ctypes.c_uint64(), self._open("H5Dget_space", "H5Sclose", dataset)
-        if (
-            _C.H5Dchunk_iter(dataset, Id(0), _Visitor(note), None) < 0
-            or _C.H5Dget_num_chunks(dataset, space, ctypes.byref(count)) < 0
-            or count.value != len(listed)
-        ):
-            raise UnfitError("HDF5 cannot list its chunks")
+        listed = self._listing(dataset, axes)
 
         def find(numbers: Numbers) -> Stored | None:
             corner = tuple(number * length for number, length in zip(numbers, shape, strict=True))
@@ -127,6 +116,56 @@ class _Hdf5(_hdf5.File):
             return Stored(file, offset, size, shape, (*reversed(used), *swapping))
 
         return Grid(shape, find)
+
+    def _listing(self, dataset: Id, axes: int) -> dict[Numbers, tuple[int, int, int]]:
+        """The filters that each chunk skipped, its offset and its size, by its corner.
+
+        HDF5 lists chunks with other code than it reads them with. So a listing counts only if its
+        kind of index is known to be listed right, and a read would find each chunk as it is listed.
+        """
+        space = self._open("H5Dget_space", "H5Sclose", dataset)
+        if not _is_listed_right(dataset, space):
+            raise UnfitError(
+                "HDF5 lists its chunks wrongly, as it does in its newer format where the one "
+                "unlimited axis is not the first"
+            )
+        listed: dict[Numbers, tuple[int, int, int]] = {}
+
+        def note(corner: Any, skipped: int, offset: int, size: int, _: object) -> int:
+            listed[tuple(corner[:axes])] = skipped, offset, size
+            return 0
+
+        # An exception in a callback is only printed, and a chunk that is missed would read as fill.
+        count = ctypes.c_uint64()
+        if (
+            _C.H5Dchunk_iter(dataset, Id(0), _Visitor(note), None) < 0
+            or _C.H5Dget_num_chunks(dataset, space, ctypes.byref(count)) < 0
+            or count.value != len(listed)
+        ):
+            raise UnfitError("HDF5 cannot list its chunks")
+        if any(_size_at(dataset, corner) != size for corner, (_, _, size) in listed.items()):
+            raise UnfitError("HDF5 lists other chunks than it reads")
+        return listed
+
+
+def _is_listed_right(dataset: Id, space: Id) -> bool:
+    """A tree stores each chunk's corner. For an array, the listing counts them off in C order.
+
+    But an extensible array is ordered by its unlimited axis first, wherever that is.
+    """
+    kind, most = ctypes.c_int(-1), _Lengths()
+    if _C.H5Dget_chunk_index_type(dataset, ctypes.byref(kind)) < 0:
+        return False
+    if kind.value == _EXTENSIBLE_ARRAY:
+        return _C.H5Sget_simple_extent_dims(space, None, most) > 0 and most[0] == _UNLIMITED
+    return kind.value in (_B_TREE, _B_TREE_2, _SINGLE, _IMPLICIT, _FIXED_ARRAY)
+
+
+def _size_at(dataset: Id, corner: Numbers) -> int | None:
+    """That of the chunk which a read would find there."""
+    size = ctypes.c_uint64()
+    status = _C.H5Dget_chunk_storage_size(dataset, _Lengths(*corner), ctypes.byref(size))
+    return size.value if status >= 0 else None
 
 
 def _filters(settings: Id) -> list[Codec]:
