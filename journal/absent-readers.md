@@ -46,7 +46,7 @@ Now an array whose kept version is lost, and in a drain's way, is released.
 
 ## Measured
 
-One run each, on 32 cores at a load of 50 to 180, so only the counts mean anything. Every answer was right.
+The first two tables have one run each, on 32 cores at a load of 50 to 180, so only the counts mean anything. Every answer was right.
 
 | Fourteen crashes in 33 s, beside 16 ranks that sweep an array | Most copies on flash |
 |---|--:|
@@ -61,5 +61,16 @@ One run each, on 32 cores at a load of 50 to 180, so only the counts mean anythi
 
 The last row ran at a lower load, with shorter sweeps, which by itself leaves less to repair. With `--team`, at a load of 160, 3.8 GB were repaired: the restarted sweeps were so slow that both fields were still current.
 
-What a kill still costs: the sweeps added up to 2.3 to 2.6 s less than the stencil, for the half sweep that is lost, the election and the restart. The first sweep after it took 1.3 to 1.6 times the usual, for reads that are decoded.
-Six nodes then write 4+2, which is an eighth more, and have a quarter fewer ranks and less cache. None of that is waste that a rule could remove.
+The whole campaign at `a8c09bac`, in turn on a machine of 32 AMD EPYC cores that ran nothing else. The build before was not run beside it; it had taken 58 s against 48, and repaired 8.4 GB.
+
+| Pair | Undisturbed, s | `--kill-two`, s | Ratio | GB repaired | Seconds that the host stole |
+|---|--:|--:|--:|--:|--:|
+| First | 52.8 | 67.1 | 1.27 | 1.2 | 36; 8 |
+| Second | 57.7 | 57.9 | 1.00 | 1.5 | 2; 1 |
+
+**The aim of 1.1 is not shown.** The mean is 1.13, and the disk's stalls are larger than the effect: the second undisturbed run had a stall of its own in sweeps 12 to 15.
+From the kill to the stencil's end took 29 and 19 s, where the undisturbed runs' last 15 sweeps took 16 and 17. In the first pair ten sweeps were slow after the kill, long after repair could matter.
+That fits the two fields that are still kept, which make the files grow, but I did not measure it. The disk's stall threshold was not measured either.
+
+What a kill still costs, in the small runs: the sweeps added up to 2.3 to 2.6 s less than the stencil, for the half sweep that is lost, the election and the restart. The first sweep after it took 1.3 to 1.6 times the usual, for reads that are decoded.
+Six nodes then write 4+2, which is an eighth more, and have a quarter fewer ranks and less cache.
