@@ -1,5 +1,6 @@
 """`save_every`: the job's next step sees an unsaved one, and nobody else does."""
 
+import signal
 import sys
 import threading
 from pathlib import Path
@@ -217,6 +218,96 @@ def test_a_view_keeps_its_step_and_a_worker_adds_parts(stand_ins, pool):
     with launched(stand_ins, 2, python(code)) as job:
         job.finish()
     assert (pool.open("u")[:] == 5).all()
+
+
+def test_every_way_to_read_and_write_meets_the_unsaved_steps(stand_ins, pool):
+    code = """
+        import pickle
+        u = pool.create("u", (3000, 40), "i4")
+        big = pool.create("big", (team.size, 1 << 22), "u1", fill_value=9)
+        for step in team.steps(4, save_every=4):
+            n = step.number
+            with step.transaction(*(u.read(np.s_[:, k]) for k in range(40))) as columns:
+                assert all((column == n).all() for column in columns)
+            with step.transaction(big.read(1 - team.rank), big.update(team.rank)) as (x, y):
+                assert (x[::5000] == 9 + n).all() and x.sum() == 9 * x.size + n * len(x[::5000])
+                y[::5000] += 1
+                if os.fork() == 0:
+                    os._exit(int(x[5000] != 9 + n or y[5000] != 10 + n))
+                assert os.wait()[1] == 0
+                assert pickle.loads(pickle.dumps(x))[0] == 9 + n
+            with step.transaction(u.write(np.s_[:, team.rank :: 2])) as (y,):
+                y[:] = n + 1
+        assert (u[:] == 4).all() and big[:].sum() == 9 * big.size + 4 * big[:, ::5000].size
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        job.finish()
+
+
+def test_parts_take_turns_with_no_log_entry_too(stand_ins, pool):
+    code = """
+        a = pool.create("a", 8, "i8")
+        def raises(error, *ranges):
+            try:
+                with step.transaction(*ranges, timeout=0.1):
+                    return False
+            except error:
+                return True
+        for step in team.steps(3, save_every=3):
+            if team.rank == 0:
+                with step.transaction(a.update(np.s_[:4])) as (y,):
+                    y += 1
+                with step.transaction(a.update(np.s_[:4])):
+                    assert raises(saltpan.Deadlock, a.update(np.s_[:4]))
+                    team.barrier()
+                    team.barrier()
+                assert raises(ValueError, a.update(np.s_[:4]), a.update(np.s_[:4]))
+            else:
+                team.barrier()
+                assert raises(saltpan.Unavailable, a.write(np.s_[3:]))
+                team.barrier()
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        job.finish()
+    assert pool.open("a")[:].tolist() == [3] * 4 + [0] * 4
+
+
+def test_a_part_of_an_ended_step_or_on_a_node_with_no_rank_is_refused(stand_ins, pool):
+    code = """
+        team, a = saltpan.team(), pool.create("a", 8, "i8")
+        for step in team.steps(3, save_every=3):
+            print(step.batch, flush=True)
+            input()
+    """
+    job = stand_ins.start(0, code)
+    first = job.hear()
+    job.tell()
+    for node, batch in (0, first), (1, job.hear()):
+        other = stand_ins.connect(node)
+        part = other.transaction(other.open("a").write(), batch=batch)
+        with pytest.raises(saltpan.NotFound, match="not open on this node"), part:
+            pass
+    job.tell("\n")
+    job.finish()
+
+
+def test_a_view_of_unsaved_steps_never_shows_older_bytes_after_a_crash(start_pool):
+    code = """
+        team, a = saltpan.team(), pool.create("a", 1 << 26, "u1")
+        for step in team.steps(2, save_every=2):
+            with step.transaction(a.read(), a.write()) as (x, y):
+                y[:] = 7
+        print("saved", flush=True)
+        input()
+        print(x[1 << 25], flush=True)
+    """
+    stand_ins = start_pool(5)
+    job = stand_ins.start(0, code)
+    job.hear()
+    stand_ins.kill(0)
+    stand_ins.up()
+    printed, _ = job.communicate("\n")
+    assert (job.returncode, printed) in [(0, "7\n"), (-signal.SIGBUS, "")]
 
 
 @pytest.mark.parametrize("bad", [0, -1, "0", "soon", "", "-5s", 1.5, None])

@@ -1,0 +1,65 @@
+# Unsaved steps
+
+## The problem
+
+Every step of a job went to flash: compressed, coded, sent, synced and logged. A ported Jacobi solver took 6.7 s for 100 steps against 0.25 s with no saving.
+A model can recompute all since its last checkpoint, so `team.steps(n, save_every=K)` should cost flash only every Kth step, and keep the five promises for those.
+
+## Where the bytes live
+
+| Option | Why not, or why |
+|---|---|
+| Scratch arrays behind the program's back | Each rank still logs a lock and a commit in each step, the bytes still go to flash, and a save must map one array onto another. Not built. |
+| Staged parts with one unsynced copy, topped up at the save | The directory would order the parts, and find the halos. But that is two log entries for each rank and step, and a staged part would no longer be safe. Not built. |
+| Each rank keeps its slab in its own heap, and sends halos | Quickest for one fixed decomposition. It fails for workers, for a transpose, for data beyond memory and for `update`. Not built. |
+| **The steps between two saves are one batch, and parts stay on their node as layers** | Chosen. Atomicity, locks, the fence, the checkpoint and the undo log are the batch's, unchanged. A layer is a temporary's write set, so spilling is unchanged too. |
+
+A range reads through the layers that meet it, latest first, over the batch's version. A whole block that lies in one local layer has the key that its writer gave it, and its only copy is that block of the cache.
+So a byte is copied once, from the workspace to the cache, and the next step maps it. Anything else is put together by the reader's node, with one call to each other node that has some.
+
+## Who may write, with no log entry
+
+The hard case is not the stencil. It is a counter that every rank updates in each step, or rows in one step and columns in the next. Those must take turns across nodes, and see each other.
+
+| Option | |
+|---|---|
+| Refuse ranges that two nodes write between saves | It refuses ordinary work. |
+| Lock in the directory in each step | Right, but it is the log entry that was to go. |
+| **Claims** | Chosen. A node takes the lock once, as an empty part, which hands it to the batch. Then it writes those bytes with no message. Another node takes the directory's lock too, which keeps all other takers out, finds the claim at the batch's node, and has it given up. The answer brings that step's layers. |
+
+The directory's deadlock detection does not see a wait for a claim. Two ranks that each have one range open, and begin the other's, wait until their `timeout`. One thread that waits for itself gets `Deadlock`.
+
+## Saving
+
+The first idea was that each node saves what no later layer hides, which needs every other node's written runs. Instead each node writes the *present* value of the bytes that its layers wrote. Where two nodes overlap they write the same, so order does not matter.
+A step that is known to save stages its parts as it computes, like any step, and its layers are then left out. `finish` in an unsaved step takes the general way.
+
+A drain does not save the step that has just ended. It has the next one save, because a model that keeps its state in its own memory writes it to the pool only `if step.saves`.
+
+## What steps read
+
+They read the pool as of the last save. A new version for each step would need the directory in each step, and a pin that all nodes agree on. So an outsider's commit, such as a steering value, is seen after the next save.
+That is the rule of a batch, over a longer time. Its cost: `read` and then `write` of a range that is first written late in the interval overwrites what an outsider committed in between. `update` does not.
+
+No version has what such a transaction sees. Three shortcuts read by version, and would have shown older bytes in silence: many columns in one pass, a view's return after its node has crashed, and the handover.
+All now look at the transaction's id, which says that it sees unsaved steps.
+
+FIGURES
+
+## What failed, and wrong guesses
+
+- **Dead blocks stayed in the cache** until it was full, so each step took fresh pages. Clearing them was 9.5% of all samples of a campaign, against 12.6% for the arithmetic with its reference. A new block now takes the slot of the dead one at its position: 0.5%.
+- **Appends at first made their whole part an ordinary one**, so a stencil that also appended a row gained nothing. Now only the appended rows are staged, up to 8 MiB.
+- **The simulation found two leaks of temporaries**, which it had never had before. A spill whose put failed left its shard (seed 12000034), and so did a file that was read only after the start (12000054). With both fixed, those seeds pass, and so does 12000000, which had the same symptom.
+- A sweep in place reads 8.7 GB from flash where two arrays in turn read 5.6, also when every step is saved (ten sweeps of 2 GiB on four stand-ins). That is the cache's policy, and is open.
+
+## Checks
+
+`tests/jobs/mixing.py` checks random steps against NumPy. The simulation's seeds from 12,000,000 have a job, an outside reader and an outside writer under all its faults; its coordinator stands in for the team's rounds.
+`python -m tests.record.jobs --seed 1 --seconds 100 --save-every 4` had 138 steps, 9 restarts and 613 reads from outside, with no violation.
+
+## Not built
+
+- **Scratch arrays outside such a loop** still go to flash at once. Their commits are in the directory, whose collection takes a second or more, so memory would hold several dead versions. Inside a loop they are like any array.
+- **Every node hears of every layer**, some tens of bytes each in each step. That is fine for thousands of ranges, and not for 65,536 ranks with ten variables. Sending only what differs from the last step would mend it. Nothing above 16 ranks was measured.
+- **No copy at all.** The program's pages could become the cache's, but a late store could then change a block that others have mapped.
