@@ -49,6 +49,7 @@ FIGURES
 ## What failed, and wrong guesses
 
 - **Dead blocks stayed in the cache** until it was full, so each step took fresh pages. Clearing them was 9.5% of all samples of a campaign, against 12.6% for the arithmetic with its reference. A new block now takes the slot of the dead one at its position: 0.5%.
+- **Each begin asked its neighbours to hold their layers**, for views that outlive the step, and each end let them go: two of a step's three calls to a neighbour. A hold now rides on the round that ends the step, if a view is still there.
 - **Appends at first made their whole part an ordinary one**, so a stencil that also appended a row gained nothing. Now only the appended rows are staged, up to 8 MiB.
 - **The simulation found two leaks of temporaries**, which it had never had before. A spill whose put failed left its shard (seed 12000034), and so did a file that was read only after the start (12000054). With both fixed, those seeds pass, and so does 12000000, which had the same symptom.
 - A sweep in place reads 8.7 GB from flash where two arrays in turn read 5.6, also when every step is saved (ten sweeps of 2 GiB on four stand-ins). That is the cache's policy, and is open.

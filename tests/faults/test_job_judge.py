@@ -38,11 +38,12 @@ def test_a_right_record_passes(record: Record) -> None:
     assert Judge(record).found == []
 
 
-def test_a_reader_may_miss_an_unsaved_step_and_must_not_see_it(record: Record) -> None:
+def test_a_restart_may_repeat_an_unsaved_step_and_a_reader_must_not_see_it(record: Record) -> None:
     first, second, _ = (each for each in record.events["began"] if each["job"] == DISTURBED)
     first["saves"], second["saved"] = False, 0
     assert [kind for _, kind, _ in Judge(record).found] == ["a reader saw an unsaved step"]
-    record.events["looked"][0]["counts"] = [0]
+    record.events["looked"].clear()
+    record.events["began"].append(first | {"born": 22, "t": 40})
     assert Judge(record).found == []
 
 

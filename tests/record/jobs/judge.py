@@ -114,7 +114,7 @@ class Judge(Timeline):
                     if each["offered"] == counts[-1] - 1 and each["t"] < look["opened"]
                 }
                 kind = "a reader saw a step that was still open"
-                self.expect(counts == [0] or sorted(ready) == self.ranks, [96, 3], kind, look)
+                self.expect(sorted(ready) == self.ranks, [96, 3], kind, look)
 
     def failure(self, look: Event, promise: int) -> None:
         is_due = self.excused(look["node"], look["t0"], look["t1"])

@@ -1,6 +1,7 @@
 //! One node's state for the steps between two saves: the layers that it knows, and what it may write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Weak;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout_at};
 
 use super::layer::{Known, LayerInfo, Stack};
-use super::peers::Peers;
+use super::peers::{Hold, Peers};
 use super::region::{Region, RegionMap};
 use super::underlay::Base;
 
@@ -61,6 +62,8 @@ pub(super) struct State {
     claims: RegionMap<BTreeSet<Bytes>>,
     /// The regions that each open part writes, with its thread.
     pub open: BTreeMap<u64, (LockOwner, Vec<Region>)>,
+    /// Those of this step's parts, which are placed at its end.
+    pub holds: Vec<Weak<[Hold]>>,
     /// On the batch's node: who has ever claimed what, and how many claims that is.
     registry: (RegionMap<BTreeSet<NodeId>>, usize),
 }

@@ -18,7 +18,7 @@ mod region;
 mod saving;
 mod underlay;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use saltpan_proto::{Declared, Error, Intent, Reason, Result, TxnId, User, Version, codec};
@@ -29,8 +29,8 @@ use self::interval::{Interval, no_step};
 use self::layer::{Known, LayerInfo};
 pub(crate) use self::part::begin;
 pub(super) use self::part::{Turn, commit};
-use self::peers::Peers;
 pub(crate) use self::peers::{Catalog, Server};
+use self::peers::{HoldTerms, Peers};
 pub(super) use self::underlay::Underlay;
 use super::BeginRequest;
 use crate::node::Node;
@@ -83,14 +83,26 @@ impl UnsavedSteps {
             ));
         }
         let layers = Vec::from_iter(state.present.own().map(|it| &*it.info));
-        Ok(if layers.is_empty() { Bytes::new() } else { codec::encode(&layers) })
+        let holds = Vec::from_iter(state.holds.iter().filter_map(Weak::upgrade));
+        let terms =
+            Vec::from_iter(holds.iter().flat_map(|it| it.iter()).map(|it| it.start(&self.0.peers)));
+        let is_silent = layers.is_empty() && terms.is_empty();
+        Ok(if is_silent { Bytes::new() } else { codec::encode(&(layers, terms)) })
     }
 
     /// Goes on to the next step, given what every node has said of the last. If the new one `saves`, its
     /// parts are staged as they are written.
     pub fn begin_step<'a>(&self, said: impl Iterator<Item = &'a Bytes>, saves: bool) -> Result<()> {
-        let said = said.filter(|it| !it.is_empty()).map(|it| codec::decode::<Vec<LayerInfo>>(it));
-        let mut layers = said.collect::<Result<Vec<_>>>()?.concat();
+        let (Peers { node, uid, .. }, mut layers) = (&self.0.peers, Vec::new());
+        for said in said.filter(|it| !it.is_empty()) {
+            let (written, holds): (Vec<LayerInfo>, Vec<HoldTerms>) = codec::decode(said)?;
+            layers.extend(written);
+            // A view whose layers are gone fails when it is read.
+            holds
+                .into_iter()
+                .filter(|it| it.at == node.config.node)
+                .for_each(|it| drop(peers::keep(node, *uid, it)));
+        }
         layers.sort_by_key(|it| it.order);
         let mut state = self.0.state.lock();
         if !state.is_sealed {
@@ -105,6 +117,7 @@ impl UnsavedSteps {
                 own.remove(&info.id).unwrap_or_else(|| Known { info: info.into(), own: None });
             state.past.push(layer, |_| true);
         }
+        state.holds.clear();
         state.block_bytes = [state.block_bytes[1], 0];
         (state.step, state.is_sealed, state.is_saving) = (state.step + 1, false, saves);
         Ok(())

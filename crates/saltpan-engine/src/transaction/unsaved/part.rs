@@ -299,22 +299,29 @@ impl Begin<'_> {
 
     /// Shows each range the layers of earlier steps, and an `update` range those of this step too.
     async fn lay_under(&self, Begun { mut txn, bases, turn }: Begun) -> Result<Transaction> {
-        let mut layers = Vec::new();
-        {
-            let state = self.interval.state.lock();
+        let (peers, mut layers, mut meets_present) = (&self.interval.peers, Vec::new(), false);
+        let holds = {
+            let mut state = self.interval.state.lock();
             self.interval.check_open(&state, self.step)?;
             for range in &txn.ranges {
                 let region =
                     region_of_range(&range.intent, &range.opened)?.filter(|_| range.intent.reads());
                 let present = region.iter().filter(|_| range.intent.writes());
-                let present = present.flat_map(|it| state.present.meeting(it));
-                layers.push(Vec::from_iter(
-                    region.iter().flat_map(|it| state.past.meeting(it)).chain(present),
-                ));
+                let mut met = Vec::from_iter(present.flat_map(|it| state.present.meeting(it)));
+                meets_present |= met.iter().any(|it| it.own.is_none());
+                met.extend(region.iter().flat_map(|it| state.past.meeting(it)));
+                layers.push(met);
             }
+            let holds = peers.holds_for(layers.iter().flatten());
+            if state.holds.len() == state.holds.capacity() {
+                state.holds.retain(|it| it.strong_count() > 0);
+            }
+            state.holds.push(Arc::downgrade(&holds));
+            holds
+        };
+        if meets_present {
+            peers.place(&holds).await?;
         }
-        let peers = &self.interval.peers;
-        let holds = peers.hold(layers.iter().flatten()).await?;
         for ((range, layers), base) in txn.ranges.iter_mut().zip(layers).zip(bases) {
             range.underlay = Some(Underlay::new(peers, base, layers, holds.clone())?);
         }

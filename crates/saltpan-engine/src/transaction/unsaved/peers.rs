@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,8 +37,8 @@ pub(super) enum Request {
     Claim { batch: TxnId, caller: NodeId, regions: Vec<Region> },
     /// Gives up the claims that meet these, once no part has them open. Answered by `Layers`.
     Yield { batch: TxnId, step: u64, regions: Vec<Region>, wait: Option<Duration> },
-    /// Keeps these layers for a reader, or renews that. With none, it ends the hold. Answered by `Done`.
-    Hold { hold: u64, layers: Vec<u64> },
+    /// Places, renews or ends a hold. Answered by `Done`.
+    Hold(HoldTerms),
     /// Answered by `Runs`, whose bytes are the body.
     Read { layer: u64, selection: Selection, packed: Range<u64> },
 }
@@ -155,34 +155,84 @@ impl Peers {
         Some(answer.decode::<Result<Reply>>().ok()?.map(|reply| (reply, answer.body)))
     }
 
-    /// Has the other nodes keep those of the `layers` that are theirs, for as long as the result lives.
-    pub async fn hold(&self, layers: impl Iterator<Item = &Known>) -> Result<Arc<[Hold]>> {
+    /// The holds for those of the `layers` that are on other nodes. Those nodes have yet to be told.
+    pub fn holds_for<'a>(&self, layers: impl Iterator<Item = &'a Known>) -> Arc<[Hold]> {
         let mut by_node = BTreeMap::<_, BTreeSet<_>>::new();
         for Known { info, .. } in layers.filter(|it| it.own.is_none()) {
             by_node.entry(info.node).or_default().insert(info.id);
         }
-        let holds = by_node.into_iter().map(|(to, ids)| self.hold_at(to, Vec::from_iter(ids)));
-        Ok(try_join_all(Vec::from_iter(holds)).await?.into())
+        let hold = |(at, ids)| {
+            let terms = HoldTerms { at, id: self.node.host.random(), layers: Vec::from_iter(ids) };
+            Hold { terms, alive: OnceLock::new() }
+        };
+        by_node.into_iter().map(hold).collect()
     }
 
-    async fn hold_at(&self, to: NodeId, layers: Vec<u64>) -> Result<Hold> {
-        let (hold, peers) = (self.node.host.random(), self.clone());
-        let (request, (_alive, mut dropped)) =
-            (Arc::new(Request::Hold { hold, layers }), oneshot::channel());
-        let renewal = request.clone();
-        self.node.host.spawn(async move {
-            while timeout(RENEW_EVERY, &mut dropped).await.is_err() {
-                peers.call_once(to, Lane::Urgent, &renewal).await;
-            }
-            peers.call_once(to, Lane::Urgent, &Request::Hold { hold, layers: Vec::new() }).await;
-        });
-        self.call(to, Lane::Urgent, &request).await.map(|_| Hold { _alive })
+    /// Tells those nodes now.
+    pub async fn place(&self, holds: &[Hold]) -> Result<()> {
+        let place = |hold: &Hold| {
+            let terms = hold.start(self).clone();
+            async move { self.call(terms.at, Lane::Urgent, &Request::Hold(terms)).await }
+        };
+        try_join_all(Vec::from_iter(holds.iter().map(place))).await.map(drop)
     }
 }
 
-/// Keeps some layers on another node until it is dropped.
+/// Keeps some layers on another node until it is dropped, from when that node is told.
+///
+/// No node drops an earlier step's layer before the present step has ended. So a hold on such layers goes
+/// with the round that ends the step, and only if some view still needs it then.
 pub(super) struct Hold {
-    _alive: oneshot::Sender<()>,
+    terms: HoldTerms,
+    alive: OnceLock<oneshot::Sender<()>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct HoldTerms {
+    pub at: NodeId,
+    id: u64,
+    /// With none, the hold has ended.
+    layers: Vec<u64>,
+}
+
+impl Hold {
+    /// From now on it is renewed, and ended when it is dropped. Gives what its node must be told.
+    pub fn start(&self, peers: &Peers) -> &HoldTerms {
+        self.alive.get_or_init(|| {
+            let ((alive, mut dropped), terms, caller) =
+                (oneshot::channel(), self.terms.clone(), peers.clone());
+            peers.node.host.spawn(async move {
+                while timeout(RENEW_EVERY, &mut dropped).await.is_err() {
+                    caller.call_once(terms.at, Lane::Urgent, &Request::Hold(terms.clone())).await;
+                }
+                let end = Request::Hold(HoldTerms { layers: Vec::new(), ..terms });
+                caller.call_once(terms.at, Lane::Urgent, &end).await;
+            });
+            alive
+        });
+        &self.terms
+    }
+}
+
+/// Places, renews or ends a hold on this node's layers. An end is remembered, since it may come first.
+pub(super) fn keep(node: &Arc<Node>, uid: u32, terms: HoldTerms) -> Result<()> {
+    let layers =
+        Result::<Vec<_>>::from_iter(terms.layers.into_iter().map(|id| own_layer(node, uid, id)))?;
+    let mut entries = node.unsaved.0.lock();
+    if entries.holds.get(&terms.id).is_none_or(|(_, held)| !held.is_empty()) {
+        entries.holds.insert(terms.id, (Instant::now(), layers));
+    }
+    if !std::mem::replace(&mut entries.is_expiring_holds, true) {
+        node.host.spawn(expire_holds(node.clone()));
+    }
+    Ok(())
+}
+
+fn own_layer(node: &Node, uid: u32, id: u64) -> Result<Arc<Layer>> {
+    node.unsaved.layer(uid, id).ok_or_else(|| {
+        let node = node.config.node;
+        Error::unavailable(format!("node {node} no longer has the unsaved step that wrote them"))
+    })
 }
 
 /// What a layer on another node has of some packed offsets.
@@ -241,13 +291,9 @@ impl Server {
                 Some(interval) => interval.give_way(step, &regions, wait).await.map(Reply::Layers),
                 None => Ok(Reply::NoInterval),
             },
-            Request::Hold { hold, layers } => {
-                let layers = layers.into_iter().map(|id| self.layer(uid, id));
-                self.keep(hold, layers.collect::<Result<_>>()?);
-                Ok(Reply::Done)
-            }
+            Request::Hold(terms) => keep(node, uid, terms).map(|()| Reply::Done),
             Request::Read { layer, selection, packed } => {
-                let (layer, mut runs) = (self.layer(uid, layer)?, Vec::<Range<u64>>::new());
+                let (layer, mut runs) = (own_layer(node, uid, layer)?, Vec::<Range<u64>>::new());
                 let _room =
                     node.serving.reserve((packed.end - packed.start).min(BLOCK_BYTES)).await;
                 let take = &mut |offset, bytes: &[u8]| {
@@ -261,26 +307,6 @@ impl Server {
                 layer.read(node, (&selection, packed), take).await?;
                 Ok(Reply::Runs(runs))
             }
-        }
-    }
-
-    fn layer(&self, uid: u32, id: u64) -> Result<Arc<Layer>> {
-        self.0.unsaved.layer(uid, id).ok_or_else(|| {
-            let node = self.0.config.node;
-            Error::unavailable(format!(
-                "node {node} no longer has the unsaved step that wrote them"
-            ))
-        })
-    }
-
-    fn keep(&self, hold: u64, layers: Vec<Arc<Layer>>) {
-        let mut entries = self.0.unsaved.0.lock();
-        if layers.is_empty() {
-            return drop(entries.holds.remove(&hold));
-        }
-        entries.holds.insert(hold, (Instant::now(), layers));
-        if !std::mem::replace(&mut entries.is_expiring_holds, true) {
-            self.0.host.spawn(expire_holds(self.0.clone()));
         }
     }
 }
