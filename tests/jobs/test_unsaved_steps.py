@@ -170,9 +170,10 @@ def test_finish_saves_with_the_appends_in_the_order_of_their_steps(stand_ins, po
         for step in team.steps(100, save_every="1h"):
             with step.transaction(a.update(np.s_[team.rank : team.rank + 1])) as (y,):
                 y += 1
-            with step.transaction(rows.append(1), rows.read()) as (row, before):
+            with step.transaction(rows.append(1)) as (row,):
                 row[:] = step.number
-                assert len(before) == 0 and not step.saves
+            with team.repeatable():
+                assert len(rows) == 0 and not step.saves
             if (team.rank, step.number) == (1, 3):
                 step.finish()
     """
@@ -308,6 +309,82 @@ def test_a_view_of_unsaved_steps_never_shows_older_bytes_after_a_crash(start_poo
     stand_ins.up()
     printed, _ = job.communicate("\n")
     assert (job.returncode, printed) in [(0, "7\n"), (-signal.SIGBUS, "")]
+
+
+@pytest.mark.parametrize("how", ["fork", "spawn"])
+def test_a_ranks_child_does_not_read_the_last_save_in_silence(stand_ins, pool, how):
+    code = f"""
+        import multiprocessing
+        u = pool.create("u", 8, "i8")
+        read = "__import__('saltpan').connect().open('u')[0]"
+        with multiprocessing.get_context({how!r}).Pool(1) as worker:
+            for step in team.steps(3, save_every=2):
+                try:
+                    print(worker.apply(eval, [read]))
+                except saltpan.NotRepeatable:
+                    print("refused")
+                with step.transaction(u.update()) as (y,):
+                    y += 1
+    """
+    with launched(stand_ins, 1, python(code)) as job:
+        assert job.finish().split() == ["0", "refused", "2"]
+
+
+def test_nothing_depends_in_silence_on_rows_that_are_not_saved(stand_ins, pool):
+    code = """
+        a = pool.create("a", 1, "i8")
+        def whole():
+            with step.transaction(a.read()) as (x,):
+                return len(x)
+        def ask(call):
+            try:
+                return call()
+            except saltpan.NotRepeatable:
+                return None
+        for step in team.steps(4, save_every=2):
+            lengths = {ask(lambda: len(a)), ask(whole), ask(lambda: len(a[:]))}
+            assert lengths == {None if step.number % 2 else step.number + 1} and a[0] == 0
+            if team.rank == 1:
+                with step.transaction(a.append(1)) as (row,):
+                    row[:] = 1
+        assert len(a) == 5
+    """
+    with launched(stand_ins, 2, python(code)) as job:
+        job.finish()
+
+
+@pytest.mark.open_bug("UNS3", raises=AssertionError)
+def test_two_jobs_may_update_the_same_rows_in_another_order(stand_ins, pool):
+    code = """
+        team, a = saltpan.team(), pool.open("a")
+        for step in team.steps(2, save_every=2):
+            with step.transaction(a.update((step.number + int(sys.argv[1])) % 2)) as (y,):
+                y += 1
+            if step.number == 0:
+                print("has one", flush=True)
+                input()
+    """
+    a = pool.create("a", (2, 1), "i8")
+    jobs = [stand_ins.start(0, code, first) for first in range(2)]
+    assert [job.hear() for job in jobs] == ["has one"] * 2
+    for job in jobs:
+        job.tell()
+    assert [failure(job)[0] for job in jobs] == [0, 0]
+    assert (a[:] == 2).all()
+
+
+@pytest.mark.open_bug("UNS5", raises=AssertionError)
+def test_reading_a_series_takes_no_call_for_each_unsaved_step(stand_ins, pool):
+    code = """
+        a = pool.create("a", (40, team.size), "i8")
+        for step in team.steps(40, save_every=40):
+            with step.transaction(a.read(), a.write(np.s_[step.number, team.rank])) as (x, y):
+                y[...] = x.sum() % 7 + 1
+    """
+    before = stand_ins.total("unsaved_fetches")
+    with launched(stand_ins, 2, python(code)) as job:
+        job.finish()
+    assert stand_ins.total("unsaved_fetches") - before <= 4 * 40
 
 
 @pytest.mark.parametrize("bad", [0, -1, "0", "soon", "", "-5s", 1.5, None])

@@ -11,12 +11,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use saltpan_client::guard::{Guard, is_exempt};
+use saltpan_proto::directory::SeenLength;
 use saltpan_proto::team::{Note, TeamCall};
 
 use crate::fence::Fence;
 use crate::inputs::Aspect;
 use crate::rules::rules;
-use crate::{environment, file_log, inputs, overtaking, pins, targets};
+use crate::{environment, file_log, inputs, overtaking, pins, targets, unsaved_appends};
 use saltpan_client::process::PerProcess;
 use saltpan_client::rank::Seat;
 use saltpan_client::{
@@ -210,6 +211,9 @@ pub fn admit_length_read(
     (at, place): (Option<Version>, Option<u64>),
 ) -> Result<()> {
     let what = || format!("the length of the array {name:?}");
+    if at.is_none() && !is_repeatable() {
+        unsaved_appends::check_length(array, name)?;
+    }
     if at.is_none() && may_restart() {
         admit_read(&what())?;
     }
@@ -347,6 +351,7 @@ fn begin(
     let writes = ranges.iter().any(|(range, _)| range.intent.writes());
     if options.batch.is_some_and(is_of_step) {
         let txn = call(options).map_err(explain)?;
+        check_lengths(ranges, &txn)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
             targets::note_use(opened, range.intent.writes())?;
@@ -363,6 +368,9 @@ fn begin(
             admit_read("an array")?;
         }
         let txn = call(options).map_err(report)?;
+        if options.at.is_none() {
+            check_lengths(ranges, &txn)?;
+        }
         if watches_reads(options.at) {
             for (position, ((range, _), opened)) in ranges.iter().zip(txn.ranges()).enumerate() {
                 if let (None, Intent::Read(index)) = (options.at, &range.intent) {
@@ -391,6 +399,25 @@ fn begin(
         }
     }
     Ok(txn)
+}
+
+/// Notes the appends of an unsaved step, and fails if a range would be another one with such rows.
+fn check_lengths(ranges: &[(Declared, Hints)], txn: &Transaction) -> Result<()> {
+    if !TxnId::of_unsaved_step(open_step()).is_unsaved() || is_exempt() {
+        return Ok(());
+    }
+    for ((Declared { array, intent }, _), opened) in ranges.iter().zip(txn.ranges()) {
+        let spec = &opened.array.spec;
+        match intent {
+            Intent::Append(_) => unsaved_appends::note(*array),
+            Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
+                if !is_repeatable() && SeenLength::of(*array, &spec.shape, index).is_some() {
+                    unsaved_appends::check_length(*array, &spec.name)?;
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Makes the commit of a transaction or a batch conditional on the job's record.

@@ -70,7 +70,7 @@ pub struct RunArgs {
     // `--restart-every` has given the same answer. See journal/restarts-by-consent.md.
     #[arg(long)]
     restartable: bool,
-    /// As a test of a restartable job: after every N committed steps, throw the next away and restart the ranks
+    /// As a test of a restartable job: after every N saves, throw the next away with its steps and restart the ranks
     // It shows what the checks cannot, and is off since it only costs time. Use it on a short run
     // before a long one. See journal/restarts-by-consent.md.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]

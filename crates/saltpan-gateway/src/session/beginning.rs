@@ -46,6 +46,11 @@ pub(super) fn begin(
     let abandoned = session.transactions.after_abandoned();
     let work = async move {
         abandoned.await;
+        if !batch.is_some_and(TxnId::is_unsaved) {
+            for steps in session.gateway.teams.unsaved_above(session.user.uid, session.pid) {
+                Box::pin(steps.check_saved(read.clone())).await?;
+            }
+        }
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
         let _admitted = session.gateway.restart.admit_begun().await;

@@ -21,7 +21,7 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use saltpan_engine::Engine;
+use saltpan_engine::{Engine, UnsavedSteps};
 use saltpan_proto::Result;
 use saltpan_proto::team::{Break, TeamSpec};
 use saltpan_runtime::{Handler, Message, Service};
@@ -79,6 +79,14 @@ impl Teams {
         join_all(all().iter().map(|held| held.0.await_step())).await;
         *self.is_handing_over.lock() = true;
         join_all(all().iter().map(|held| held.0.hand_over())).await.into_iter().flatten().collect()
+    }
+
+    /// The unsaved steps of the jobs whose ranks have started this process. A rank's own guard looks after it.
+    pub fn unsaved_above(&self, uid: u32, pid: u32) -> Vec<Arc<UnsavedSteps>> {
+        let own = |(id, held): (&TeamId, &Weak<Held>)| held.upgrade().filter(|_| id.uid == uid);
+        let teams = Vec::from_iter(self.by_id.lock().iter().filter_map(own));
+        let ancestors = std::cell::LazyCell::new(|| unsaved::ancestors(pid));
+        teams.iter().filter_map(|held| held.0.unsaved.of_descendant(&ancestors)).collect()
     }
 
     /// The memory in which this node's ranks of a user's team meet.

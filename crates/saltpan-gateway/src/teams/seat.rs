@@ -69,6 +69,7 @@ impl Seat {
                     // The rank asks the next process.
                     std::future::pending::<()>().await;
                 }
+                self.rank(teams)?.0.unsaved.note_rank(pid);
                 Ok(TeamReply::Done)
             }
             TeamCall::Return { team, rank } => {
@@ -76,6 +77,7 @@ impl Seat {
                 let held = teams.find(&checked(uid, team)?);
                 let held = held.filter(|held| seat.is_none() && held.0.welcome_back(rank));
                 let held = held.ok_or(Break::NodeLost(teams.peers.0.node()))?;
+                held.0.unsaved.note_rank(pid);
                 *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
                 Ok(TeamReply::Done)
             }
@@ -95,7 +97,7 @@ impl Seat {
                     Op::Announce if rank == 0 => Some(MAX_ANNOUNCEMENT_BYTES),
                     Op::Announce | Op::Barrier => None,
                     Op::Broadcast { root } if root != rank => None,
-                    Op::Pass(_) => Some(1),
+                    Op::Pass(_) => Some(3),
                     _ => Some(limits.of(op)),
                 };
                 if partial.as_ref().is_some_and(|it| !it.is_within(most_bytes)) {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::RoundResult;
 use crate::Error;
 
-/// What all ranks know when such a step ends. A rank's own part is empty, or one of the two bytes below.
+/// What all ranks know when such a step ends. A rank's own part has any of the bytes below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass {
     /// How many steps have ended since the last save, before this one.
@@ -19,16 +19,23 @@ pub struct Pass {
 
 impl Pass {
     /// The rank ends the loop with this step.
-    pub const FINISH: &[u8] = b"f";
+    pub const FINISH: u8 = b'f';
+    /// The rank has appended to further arrays, and another collective call will say which.
+    pub const APPENDED: u8 = b'a';
     /// The time for a save has come.
-    pub const SAVE: &[u8] = b"s";
+    pub const SAVE: u8 = b's';
 
     pub fn finishes(result: &RoundResult) -> bool {
-        result.parts.iter().any(|(_, part)| part == Self::FINISH)
+        Self::has(result, Self::FINISH)
+    }
+
+    /// Whether any rank has said this.
+    pub fn has(result: &RoundResult, word: u8) -> bool {
+        result.parts.iter().any(|(_, part)| part.contains(&word))
     }
 
     pub fn next_saves(self, result: &RoundResult) -> bool {
-        let is_asked = !result.parts.is_empty() || result.news.wants_save;
+        let is_asked = Self::has(result, Self::SAVE) || result.news.wants_save;
         self.next_saves || is_asked || (self.may_move && result.is_draining)
     }
 }

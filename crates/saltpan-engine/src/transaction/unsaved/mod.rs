@@ -123,6 +123,11 @@ impl UnsavedSteps {
         Ok(())
     }
 
+    /// Fails if a request, which is no part of the open step, would miss what earlier ones have written.
+    pub async fn check_saved(&self, request: BeginRequest) -> Result<()> {
+        check_saved_in(&self.0, request).await
+    }
+
     /// Stages all that this node has of the steps that have ended, once. `pid` is the calling rank's.
     pub async fn save(&self, user: &User, pid: u32) -> Result<()> {
         let save = async || {
@@ -141,10 +146,17 @@ pub(crate) async fn check_saved(
     step: TxnId,
     request: BeginRequest,
 ) -> Result<()> {
+    match node.unsaved.find(request.user.uid, |it| it.step_named(step).is_some()) {
+        Some(interval) => check_saved_in(&interval, request).await,
+        None => Ok(()),
+    }
+}
+
+async fn check_saved_in(interval: &Interval, request: BeginRequest) -> Result<()> {
     // A snapshot from before the last save is meant to show older bytes.
-    let is_stale = |it: &Arc<Interval>| request.at.is_none_or(|at| at >= it.version);
-    let interval = node.unsaved.find(request.user.uid, |it| it.step_named(step).is_some());
-    let Some(interval) = interval.filter(is_stale) else { return Ok(()) };
+    if request.at.is_some_and(|at| at < interval.version) {
+        return Ok(());
+    }
     let as_read = |Declared { array, intent }| match intent {
         Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
             let has_layers = interval.state.lock().past.has_array(array);
@@ -156,7 +168,13 @@ pub(crate) async fn check_saved(
     if ranges.is_empty() {
         return Ok(());
     }
-    let reader = super::begin(node, BeginRequest { ranges, ..request }, None, false).await?;
+    let reader = super::begin(
+        &interval.peers.node,
+        BeginRequest { ranges, batch: None, ..request },
+        None,
+        false,
+    )
+    .await?;
     for range in &reader.ranges {
         let region = part::region_of_range(&range.intent, &range.opened)?;
         if region.is_some_and(|it| interval.state.lock().past.meeting(&it).next().is_some()) {
@@ -169,6 +187,6 @@ pub(crate) async fn check_saved(
 fn unsaved(name: &str) -> Error {
     Reason::NotRepeatable.error(format!(
         "steps that are not saved yet have written this range of {name:?}, and only a step's own \
-         transactions see that; use `step.transaction`, or wait until the loop has ended"
+         transactions see that; use `step.transaction` or `step.batch`, or wait until the loop has ended"
     ))
 }

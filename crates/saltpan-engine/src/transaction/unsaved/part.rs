@@ -112,9 +112,16 @@ pub(crate) async fn begin(
     let claimed = if needs_log { None } else { begin.with_claims().await? };
     let begun = match claimed {
         Some(begun) => begun,
-        None => begin.with_locks(is_saving).await?,
+        None => begin.with_locks(is_saving).await.map_err(explain_deadlock)?,
     };
     begin.lay_under(begun).await
+}
+
+fn explain_deadlock(mut error: Error) -> Error {
+    if error.kind == ErrorKind::Deadlock {
+        error.message += "; with `save_every`, a job also keeps its earlier steps' locks until it saves, so jobs that share ranges must first write them in the same order";
+    }
+    error
 }
 
 impl Begin<'_> {

@@ -259,6 +259,7 @@ pub(super) async fn read(
     let lane = if packed.end - packed.start <= SMALL_BYTES { Lane::Urgent } else { Lane::Read };
     let request = Request::Read { layer: layer.id, selection: selection.clone(), packed };
     let (reply, bytes) = peers.call(layer.node, lane, &request).await?;
+    peers.node.count("unsaved_fetches", 1);
     peers.node.count("unsaved_fetched_bytes", bytes.len() as u64);
     unpack!(reply, Reply::Runs(runs) => Patch { runs, bytes })
 }
