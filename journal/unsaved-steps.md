@@ -44,7 +44,26 @@ That is the rule of a batch, over a longer time. Its cost: `read` and then `writ
 No version has what such a transaction sees. Three shortcuts read by version, and would have shown older bytes in silence: many columns in one pass, a view's return after its node has crashed, and the handover.
 All now look at the transaction's id, which says that it sees unsaved steps.
 
-FIGURES
+## Figures
+
+One run each, on a quiet virtual machine with 32 cores of an AMD EPYC; 16 ranks on eight stand-ins. The campaign had 20 sweeps of 4 GiB, and every answer was right. Its run that saves every sweep uses two arrays in turn, and the other one in place.
+
+| | Every step saved | Every tenth | Aim | |
+|---|--:|--:|---|---|
+| Nodes of 2 GiB: the stencil | 37.6 s | 13.5 s | 1.5 times plain memory's 2.0 s | Missed: 6.7 times. The median sweep is 0.41 s, or 4.1 times. The first two take 2.1 s each. |
+| … written to flash | 48.1 GB | 4.0 GB | 0.15 | Met: 0.08. The two saved sweeps compress better than the mean one. |
+| … the nodes' processor time | 268 s | 128 s | | |
+| Nodes of 256 MiB: the stencil | 31.5 s | 21.9 s | Half | Missed: 0.70. |
+| … flash written; read | 46.1; 18.2 GB | 34.5; 30.1 GB | | Two versions are four times the memory, so nearly all spills. |
+| An empty step | 10 ms | 1.0 to 1.2 ms if unsaved | 1 ms | About met. |
+| Jacobi, 2 MiB (1.4 ms on plain memory) | 26 ms | 8.9 ms; 5.4 if unsaved | | |
+| Jacobi, 32 MiB (5.6 ms) | 73 ms | 30 ms; 17 if unsaved | | |
+
+In memory, the roofline is the arithmetic (0.10 s a sweep, bound by memory's bandwidth) plus a clearing and a copy of each block. Those add three passes over the bytes to its two, so this design cannot reach 1.5.
+The rest of the profile is flat: faults, mapping, and the wake-ups of two calls for each block. I guess that the first two sweeps wait for fresh pages; they were not profiled.
+On stand-ins the disk still moves as many bytes as before. These runs were before the cache learnt sweeps in place, which took that case's reads from 8.7 to 5.0 GB in another test.
+
+Not measured by themselves: the holds that ride on the round, and leaving memory to the cache once a step is far larger than it.
 
 ## What failed, and wrong guesses
 
@@ -52,7 +71,17 @@ FIGURES
 - **Each begin asked its neighbours to hold their layers**, for views that outlive the step, and each end let them go: two of a step's three calls to a neighbour. A hold now rides on the round that ends the step, if a view is still there.
 - **Appends at first made their whole part an ordinary one**, so a stencil that also appended a row gained nothing. Now only the appended rows are staged, up to 8 MiB.
 - **The simulation found two leaks of temporaries**, which it had never had before. A spill whose put failed left its shard (seed 12000034), and so did a file that was read only after the start (12000054). With both fixed, those seeds pass, and so does 12000000, which had the same symptom.
-- A sweep in place reads 8.7 GB from flash where two arrays in turn read 5.6, also when every step is saved (ten sweeps of 2 GiB on four stand-ins). That is the cache's policy, and is open.
+- A sweep in place reads 8.7 GB from flash where two arrays in turn read 5.6, also when every step is saved (ten sweeps of 2 GiB on four stand-ins). That was the cache's policy, which has since been mended.
+
+## What an independent tester (a model) found
+
+| Id | | |
+|---|---|---|
+| UNS1 | A rank's child read the last save in silence, unless the job was restartable. | Only a guard knew of the step, and such a child has none. The node now looks among a program's ancestors for a rank, while that user has unsaved steps there. |
+| UNS4 | `len(a)` left out unsaved appends, so a row that was numbered by it depended on where the saves fell. | Ranks tell each other once which arrays they have appended to. Such a length, or a range that depends on it, raises. A worker's appends are not told. |
+| UNS2 | The documents said that `--restart-every` counts committed steps. | It counts saves, as they now say. A run that never restarts still does not say so. |
+| UNS3 | Two jobs that lock rows in another order deadlock. | Open. The ranges must stay locked, and a rank that waits is inside a step, where no save can be made. The message now says why. |
+| UNS5 | Reading a series costs a call for each unsaved step. | Open. One call for each node would take out most of it. |
 
 ## Checks
 

@@ -103,10 +103,11 @@ def test_unsaved_steps_reach_no_flash_and_no_log(start_pool):
     with launched(stand_ins, 3, [*python(code), stand_ins.dir]) as job:
         for _ in range(2):
             number = job.hear()
-            counts.append([stand_ins.total(it) for it in ("extents_placed", "begins", "commits")])
+            counts.append([stand_ins.total(it) for it in ("extents_placed", "commits")])
             (stand_ins.dir / number).touch()
         job.finish()
     assert counts[0] == counts[1]
+    assert stand_ins.total("commits") > counts[1][1] > 0
     assert stand_ins.total("unsaved_evicted_bytes") == 0
 
 
@@ -313,6 +314,7 @@ def test_a_view_of_unsaved_steps_never_shows_older_bytes_after_a_crash(start_poo
 
 @pytest.mark.parametrize("how", ["fork", "spawn"])
 def test_a_ranks_child_does_not_read_the_last_save_in_silence(stand_ins, pool, how):
+    """UNS1."""
     code = f"""
         import multiprocessing
         u = pool.create("u", 8, "i8")
@@ -331,6 +333,7 @@ def test_a_ranks_child_does_not_read_the_last_save_in_silence(stand_ins, pool, h
 
 
 def test_nothing_depends_in_silence_on_rows_that_are_not_saved(stand_ins, pool):
+    """UNS4."""
     code = """
         a = pool.create("a", 1, "i8")
         def whole():
