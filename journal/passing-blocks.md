@@ -65,7 +65,8 @@ Only a frame at a time stays in the core's cache, and a fault for each frame wou
 
 ## The gains
 
-`saltpan bench campaign --sweeps 12` on that machine, in turn with `1e1a195f`. Every answer was right. The host took 1 to 2 CPU-s from each run, but 15 and 7 from the first pair.
+`saltpan bench campaign --sweeps 12` on that machine, in turn with `1e1a195f`. Every answer was right. That build still held answers back, and lacked the cure for transpositions (see [what failed](#what-failed)).
+The host took 1 to 2 CPU-s from each run, but 15 and 7 from the first pair.
 Its disk stalls while the three versions take over about 6.3 GB, which they do in all of these sweeps, so the stencil's time is the disk's and wanders by a fifth.
 
 | | `1e1a195f` | Now | Ratio of medians |
@@ -79,7 +80,7 @@ Its disk stalls while the three versions take over about 6.3 GB, which they do i
 | Nodes of 1 GiB, six sweeps, one run: s; CPU-s | 14.9; 222 | **15.7**; 195 | |
 
 **The read path alone comes nowhere near the aims** of 0.65, 0.75 and 0.7. The stencil waits for its writes: on nodes of 1 GiB it reads nothing from flash, and is no faster for 12% less processor time.
-On the crowded machine the pagers' time fell from 25.2 CPU-s to 13.7 with the huge pages alone. A large node's cold reads into a cache that has room take the path that they took, and were not measured again.
+On the crowded machine the pagers' time fell from 25.2 CPU-s to 13.7 before there were habits, and their page tables' part from 12.1 to 2.7. A large node's cold reads into a cache that has room take the path that they took, and were not measured again.
 
 Each change by itself, switched off in the same build, one run each:
 
@@ -91,6 +92,21 @@ Each change by itself, switched off in the same build, one run each:
 | Not kept: windows of 4 MiB | 412 | 19.2 | 4.16 |
 
 So the huge pages save the processor time, and the next two pay for the memory that those take. Larger windows trade 4% of the one for 13% more reads.
+
+## Other orders of access
+
+`bench/access_orders --mib 512` on the crowded machine, beside an earlier build of the same day, whose times vary twofold. Faults, and the bytes fetched for each byte of the array:
+
+| | Before | Now |
+|---|---|---|
+| Down columns, reading | 680 to 800; 1.0 to 1.2 | 655 to 1,202; 1.0 to 1.1 |
+| … writing | 1,302 to 2,523; 1.1 to 1.4 | 1,329 to 2,261; 1.1 to 1.6 |
+| … into a temporary | 1,601 to 2,150; 1.1 to 1.3 | 1,468 to 2,037; 1.2 to 1.4 |
+| A transposition | 1,096 to 1,126; 1.1 | 1,105 to 1,137; 1.1 |
+| A copy | 423; 1.0 | 404; 1.0 |
+| 5,000 random points | 4,890; 1,187 | 4,890; 1,187 |
+
+Of the ordinary programs only three were run, once each and before the cure for transpositions: `numpy.histogram` took 4.2 s against 5.0, `numpy.cumsum` **14.5 against 12.2** with as many faults, and `scipy.detrend` ran out of time in both.
 
 ## A sweep in place
 
