@@ -56,6 +56,17 @@ One idle time would bring the thrashing back for any sweep that takes longer, so
 - A second write within one tick of the file system's clock would keep the fingerprint. The indexer waits for that tick to pass, as Git does.
 - The inode of the archive's folder is kept too. If a file is missing and that differs, the archive is not mounted, which is `Unavailable` and not `RangeLost`.
 
+### What an independent tester (a model) found
+
+| Id | Problem | Rule | Options that lost |
+|---|---|---|---|
+| ARC1 | HDF5 lists an extensible array's chunks at wrong corners unless the unlimited axis is the first. Up to 2,339 of 2,400 values were wrong, and the sample missed it. | Only kinds of index that are listed right are used, and each listed chunk is looked up as a read would. Other variables are copied. | Refusing corners outside the shape misses sparse data, whose wrong corners lie inside. The look-up alone gives a size and no address, so it misses exchanged chunks of one size. Undoing HDF5's mistake would break once HDF5 mends it. |
+| ARC2 | `--append --overlap first` kept the stale index of a file that had grown. | The last repeated element of each file that also adds steps is fetched, and a change refuses the append. Kept steps that rest on files always get a warning, since a cache can hide the change. | Indexing anew unasked would be wrong where the stored steps are another run's, and a client cannot ask which file a step rests on. A call that compares fingerprints without fetching would make the refusal certain; it is not built. |
+| ARC4 | netCDF and Zarr parts with the same `_FillValue` counted as differently coded. | The default fill is part of a coding only if the variable names none. | |
+| ARC5 | `stage` stopped at the first bad file. | A box that fails is halved, until it reads or two opposite corners fail for the same file. A good file that lies wholly inside a bad one's steps can so be passed over; its bytes are counted as unread. | Halving down to elements takes a call for each lost one. The error's own range is a whole request's, good bytes included. |
+
+ARC3 is open. The mount's file has `time` among the records, so to read it touches the neighbouring bytes of every step.
+
 ## Who may read
 
 | Option | Against |

@@ -195,6 +195,18 @@ def test_files_that_differ_in_format_chunks_and_length(pool, folder, monkeypatch
             np.testing.assert_array_equal(view, values[index])
 
 
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_arc4_netcdf_and_zarr_parts_with_one_fill(pool, folder, zarr_format):
+    (values := field())[::2, 3] = np.nan
+    run = xr.Dataset({"temp": (DIMS, values)}, {"time": np.arange(6)})
+    run.isel(time=slice(3)).to_netcdf(folder / "a.nc")
+    run.isel(time=slice(3, 6)).to_zarr(folder / "b.zarr", zarr_format=zarr_format)
+    import_both(pool, [folder / "a.nc", folder / "b.zarr"], along="time")
+    assert_in_place(array := pool.open("d/temp"), values)
+    assert np.isnan(array.attrs["_FillValue"])
+
+
 def test_tiles_with_a_gap_and_a_new_dimension(pool, folder):
     run, paths = ocean(), []
     for member, y, x in np.ndindex(2, 2, 2):

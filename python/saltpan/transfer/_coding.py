@@ -67,13 +67,17 @@ class Coding:
     text: str
     """The attributes, encoded so that they can be compared and hashed."""
     has_default_fill: bool
-    """netCDF has a fill value for variables that name none. Zarr does not."""
+    """netCDF has a fill value for variables that name none. Zarr does not.
+
+    It is false for one that names its own, which is then coded alike in both formats.
+    """
 
     @classmethod
     def of(cls, variable: Variable, dataset: Dataset) -> "Coding":
         """The coding of one of a dataset's variables."""
-        plain = cls(variable.dtype, "", "zarr_format" not in variable.storage)
-        return plain._with(dataset.attrs_in_force(variable))
+        attrs = dataset.attrs_in_force(variable)
+        has_default_fill = "zarr_format" not in variable.storage and "_FillValue" not in attrs
+        return cls(variable.dtype, "", has_default_fill)._with(attrs)
 
     @cached_property
     def attrs(self) -> dict[str, Any]:

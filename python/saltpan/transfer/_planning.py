@@ -66,6 +66,7 @@ def plan(
     layout = _layout.joined_layout(arrangement, models, paths)
     append = Append(arrangement, models[0], layout) if arrangement.stored else None
     if append:
+        in_place.check_kept_steps(arrangement, models[0])
         append.widen_valid_ranges(arrangement, mapper)
     staying = in_place.choose(arrangement, layout) if is_in_place else set()
     tasks = _tasks.cut(arrangement, layout, staying)

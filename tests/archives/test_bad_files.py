@@ -1,0 +1,97 @@
+"""Work that goes on when some of a dataset's files have grown, changed or gone."""
+
+import os
+import sys
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from archives.sources import DIMS, assert_in_place, field, write_netcdf, write_steps
+from saltpan.transfer import import_files, stage
+
+APPEND = {"along": "time", "append": True, "in_place": True}
+pytestmark = pytest.mark.filterwarnings("ignore:.*repeated step", "ignore:Consolidated metadata")
+
+
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_arc2_the_stale_index_of_a_grown_file_is_not_kept(pool, folder, name):
+    values, path = field(shape=(9, 37, 53)), folder / name
+    run = xr.Dataset({"temp": (DIMS, values)}, {"time": np.arange(9)})
+    if name == "a.nc":
+        import_files(pool, [write_netcdf(path, values[:6])], "d", in_place=True)
+        with netCDF4.Dataset(path, "a") as file:
+            file["temp"][6:], file["time"][6:] = values[6:], [6, 7, 8]
+    else:
+        run.isel(time=slice(6)).to_zarr(path, encoding={"temp": {"chunks": (4, 37, 53)}})
+        import_files(pool, [path], "d", in_place=True)
+        run.isel(time=slice(6, 9)).to_zarr(path, append_dim="time")
+    with pytest.raises(ValueError, match=f"{name}.*`--overlap last`"):
+        import_files(pool, [path], "d", overlap="first", **APPEND)
+    assert len(pool.open("d/temp")) == 6
+    import_files(pool, [path], "d", overlap="last", **APPEND)
+    assert_in_place(pool.open("d/temp"), values)
+
+
+def test_arc2_steps_of_unchanged_files_are_kept_with_a_warning(pool, folder):
+    values = field()
+    paths = [write_netcdf(folder / "a.nc", values[:4])]
+    import_files(pool, paths, "d", in_place=True)
+    paths.append(write_netcdf(folder / "b.nc", np.concatenate([-values[3:4], values[4:]]), 3))
+    with pytest.warns(UserWarning, match="rest on files.*`--overlap last`"):
+        import_files(pool, paths, "d", overlap="first", **APPEND)
+    assert_in_place(pool.open("d/temp"), values)
+
+
+@pytest.mark.parametrize("step", [(5, 7), (300, 400)])
+def test_arc5_stage_names_every_bad_file_and_keeps_the_others(stand_ins, pool, folder, step):
+    paths = write_steps(folder, values := field(shape=(18, *step)), 3, complevel=1)
+    import_files(pool, paths, "d", along="time", in_place=True)
+    paths[0].unlink()
+    os.utime(paths[2])
+    paths[5].unlink()
+    half = f"{values.nbytes // 2:,}"
+    for keep in (False, True):
+        with pytest.raises(saltpan.RangeLost, match=f"{half} bytes of 'd', but {half} ") as raised:
+            stage(pool, "d", keep=keep)
+        assert [it.name in str(raised.value) for it in paths] == [1, 0, 1, 0, 0, 1]
+    array = pool.open("d/temp")
+    assert array.external_bytes == values.nbytes // 2
+    for good in (1, 3, 4):
+        paths[good].unlink()
+        steps = slice(3 * good, 3 * good + 3)
+        np.testing.assert_array_equal(array[steps], values[steps])
+    with pytest.raises(saltpan.RangeLost):
+        array[0]
+
+
+def test_arc5_the_tiles_beside_a_lost_one_are_kept(pool, folder):
+    values = field(shape=(2, 4, 9))
+    run = xr.Dataset({"temp": (DIMS, values)}, {"x": np.arange(9)})
+    for at in (0, 3, 6):
+        run.isel(x=slice(at, at + 3)).to_netcdf(folder / f"{at}.nc")
+    import_files(pool, sorted(folder.iterdir()), "d", along="x", in_place=True)
+    (folder / "0.nc").unlink()
+    with pytest.raises(saltpan.RangeLost, match=r"0\.nc"):
+        stage(pool, "d", keep=True)
+    array = pool.open("d/temp")
+    assert array.external_bytes == values.nbytes // 3
+    array[:, :, :3] = values[:, :, :3] = 0
+    np.testing.assert_array_equal(array[:], values)
+
+
+@pytest.mark.open_bug("ARC3")
+def test_the_mount_gives_the_steps_of_files_that_have_not_changed(
+    stand_ins, pool, folder, tmp_path
+):
+    paths = write_steps(folder, values := field(shape=(12, 700, 900)), 3, complevel=1)
+    import_files(pool, paths, "d", along="time", in_place=True)
+    os.utime(paths[2])
+    code = "import sys, xarray; print(xarray.open_dataset(sys.argv[1]).temp[0].values.sum())"
+    mount = tmp_path / "mnt"
+    said = stand_ins.command(
+        "mount", mount, "--", sys.executable, "-c", code, mount / "d.nc", check=False
+    )
+    assert (said.returncode, said.stdout.strip()) == (0, str(values[0].sum())), said.stderr
