@@ -70,3 +70,9 @@ A temporary that spills on the slow node itself still waits for that disk, and a
 The history checker's `full-disk` and `failing-disk` faults replaced `pwrite64` and `fdatasync` in the C library. The node makes
 those calls directly, so neither fault had ever reached a shard or the log. `tests/history/spoiler.c` now traps the system calls
 with seccomp, and the regression tests fail unless the errors arrive.
+
+## A copy that races with the rewrite
+
+At a load of 200, the test that overwrites all of a running node's files failed once. The node saw the first log file change, and wrote the log anew into the second.
+The test overwrote that one in the same few milliseconds, when a new modification time passes for the node's own. The copy was found damaged at the next start; with two more disks wiped, the pool rightly waited.
+The log is now written anew twice, a second apart. That narrows the race and does not close it: only reading the files back would. The cause is from the logs, and the race was not reproduced.
