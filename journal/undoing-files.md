@@ -50,6 +50,19 @@ Still open, each with an expected failure:
 - **UND6** needs a rollback before the rank's script, and **UND8** a wrapper for `mkdtemp`.
 - **UND11** needs a copy that skips holes, and **UND12** a way to set bytes aside that takes no room.
 
+## Spawns, modes, and other ranks' outputs (FLS1 to FLS4)
+
+An independent tester (a model) found four more.
+
+| Rule | It ends | Rejected |
+|---|---|---|
+| The parent logs each open of a `posix_spawn` as its own, in the folder that the child will be in. A spawn that fails counts, since it may have emptied the file. | FLS2 | A wrapper on `addopen`: one list of actions may serve many steps. Opening in the parent: that changes what FIFOs and terminals do. Saving in the child's constructor: the file is emptied by then. |
+| The first mode and group of each inode that a step sets are noted apart from its name. The rollback opens those folders up, undoes the rest, and then puts the rights back. | FLS3, FLS4 | An ordinary note: it would cut back a later edit to a file that only got a mode. Opening up every folder in the way: an outsider's seal should stop a rollback. |
+| When all have voted, rank 0 measures again each output that another rank has changed in the step, and commits that length. | FLS1 | A barrier before the ranks measure: one more round in every step of every job. Forgetting such outputs: a shared file would lose its check. |
+
+The wrapper reads glibc's private list of actions, whose layout a test pins. A program that was linked to the `posix_spawn` of glibc before 2.15 gets the newer one, which does not hand a script with no `#!` to the shell.
+If rank 0 finds another inode than the rank did, it may see a namesake on its own disk, so it never raises that length. The cost of the further sync for each `chmod` was not measured.
+
 ## Bounds
 
 These are not cases that the pool could never tell.
@@ -59,4 +72,4 @@ These are not cases that the pool could never tell.
 - Files on the own disk of another machine than rank 0's are not undone. One that is longer gets a warning, and one that is shorter is refused.
 - A rank of an earlier attempt that was only paused can still write to a file, since no fence reaches the file system.
 - What a restart's script appends to the standard output before the team forms is set aside with the uncommitted step's lines.
-- A `chmod` or `chown` is not undone, nor are times. A file that comes back from a copy on another file system loses its owner and ACL, and the temporary files of C's `mkstemp` are taken for older ones.
+- A change of owner, ACL or times is not undone. A file that comes back from a copy on another file system loses its owner and ACL.

@@ -33,6 +33,8 @@ with team.repeatable():
 BODIES = {
     "appended to": "add('a', n)",
     "appended to by a child": "os.system(f'echo {n} >>a')",
+    "FLS2, appended to by a spawn": "os.waitpid(os.posix_spawn('/bin/echo', ['echo', str(n)], "
+    "os.environ, file_actions=[(os.POSIX_SPAWN_OPEN, 1, 'a', os.O_WRONLY | os.O_APPEND, 0)]), 0)",
     "new, and appended to": "add(f'new{n}', n)",
     "rewritten": "old = open('a').read(); f = open('a', 'w'); moment(); "
     "f.write(old + str(n)); f.close()",
@@ -139,6 +141,43 @@ def test_a_netcdf_file_outlives_a_kill_between_two_writes(stand_ins, here, write
     name = secrets.token_hex(4)
     assert run(stand_ins, name, command, WRITE=str(write)) == 137
     assert run(stand_ins, name, command, WRITE="0") == 0
+
+
+SPAWNER = r"""
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(void) {
+    posix_spawn_file_actions_t it;
+    posix_spawn_file_actions_init(&it);
+    posix_spawn_file_actions_addopen(&it, 1, "rows", O_WRONLY | O_APPEND | O_CREAT, 0666);
+    posix_spawn_file_actions_addchdir_np(&it, "d");
+    posix_spawn_file_actions_addopen(&it, 3, "rows", O_RDWR | O_APPEND | O_CREAT, 0666);
+    posix_spawn_file_actions_addopen(&it, 4, "e", O_RDONLY, 0);
+    posix_spawn_file_actions_adddup2(&it, 4, 5);
+    posix_spawn_file_actions_addclose(&it, 4);
+    posix_spawn_file_actions_addfchdir_np(&it, 5);
+    posix_spawn_file_actions_addopen(&it, 4, "rows", O_WRONLY | O_APPEND | O_CREAT, 0666);
+    char *words[] = {"sh", "-c", "echo row; echo row >&3; echo row >&4", 0};
+    pid_t child;
+    if (posix_spawnp(&child, "sh", &it, 0, words, environ) || waitpid(child, 0, 0) < 0) return 1;
+    /* This one fails, but only after it has made its file. */
+    posix_spawn_file_actions_init(&it);
+    posix_spawn_file_actions_addopen(&it, 1, "once", O_WRONLY | O_CREAT | O_EXCL, 0666);
+    return posix_spawn(&child, "missing", &it, 0, words, environ) != 2 || access("once", F_OK);
+}
+"""
+
+
+def test_what_a_spawn_opens_is_undone_in_the_childs_folder(stand_ins, here):
+    """FLS2."""
+    (here / "d/e").mkdir(parents=True)
+    (here / "spawner.c").write_text(SPAWNER)
+    subprocess.run(["cc", "spawner.c", "-o", "spawner"], check=True)
+    assert stopped(stand_ins, here, "assert os.system('./spawner') == 0")() == 0
+    assert [(here / it / "rows").read_text() for it in (".", "d", "d/e")] == ["row\n"] * 3
 
 
 def test_ranks_that_share_files_and_their_output_get_each_step_once(stand_ins, here):

@@ -37,7 +37,9 @@ const CALLS: &[&CStr] = &[
     c"symlinkat", c"access", c"eaccess", c"euidaccess", c"faccessat", c"stat", c"stat64", c"lstat",
     c"lstat64", c"fstatat", c"fstatat64", c"statx", c"__xstat", c"__xstat64", c"__lxstat", c"__lxstat64",
     c"__fxstatat", c"__fxstatat64", c"mkdtemp", c"mkstemp", c"mkstemp64", c"mkostemp", c"mkostemp64",
-    c"mkstemps", c"mkstemps64", c"mkostemps", c"mkostemps64",
+    c"mkstemps", c"mkstemps64", c"mkostemps", c"mkostemps64", c"posix_spawn", c"posix_spawnp",
+    c"chmod", c"lchmod", c"fchmod", c"fchmodat", c"chown", c"lchown", c"fchown", c"fchownat",
+    c"setxattr", c"lsetxattr", c"fsetxattr",
 ];
 
 /// The log's process, or zero; its descriptor there; and its inode.

@@ -4,7 +4,7 @@
 //! them for a device or another process. So `syscalls`, `stdio`, `aio` and `mpi` copy a view's bytes
 //! through `staging` buffers of ordinary memory. `heap` sends large allocations to the node, and
 //! `waits`, `advice`, `paths` and `results` let those be used like any others. `signals` and `timers`
-//! serve the fallback on SIGSEGV. `file_log` tells a job's rank which files are used, and `undo`
+//! serve the fallback on SIGSEGV. `file_log`, with `spawn`, tells a job's rank which files are used, and `undo`
 //! and `first_write` save what a restart needs to put them back.
 //!
 //! The library is in every process that a job starts, shells and compilers included. It does nothing
@@ -29,6 +29,7 @@ mod paths;
 mod results;
 mod signals;
 mod spans;
+mod spawn;
 mod staging;
 mod stdio;
 mod support;

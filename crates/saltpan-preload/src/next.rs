@@ -38,11 +38,12 @@ pub fn behind_wrapper(found: *mut c_void) -> *mut c_void {
 }
 
 /// Before glibc 2.36, `dlsym` may give a function's oldest version. On x86-64, those of conditions,
-/// `lio_listio` and `timer_create` differ from the ones that programs are linked to.
+/// `lio_listio`, `posix_spawn` and `timer_create` differ from the ones that programs are linked to.
 fn find_next(name: &CStr) -> *mut c_void {
     let version = match name.to_bytes() {
         b"pthread_cond_wait" | b"pthread_cond_timedwait" => Some(c"GLIBC_2.3.2"),
         b"lio_listio" | b"lio_listio64" => Some(c"GLIBC_2.4"),
+        b"posix_spawn" | b"posix_spawnp" => Some(c"GLIBC_2.15"),
         b"timer_create" => Some(c"GLIBC_2.3.3"),
         _ => None,
     };

@@ -131,10 +131,21 @@ interpose! {
         file
     }
     [
-        "opendir", "chdir", "chmod", "chown", "lchown", "mkfifo", "statvfs", "statvfs64"
+        "opendir", "chdir", "mkfifo", "statvfs", "statvfs64"
     ]
     next(path: usize, b: usize, c: usize) -> usize {
         reachable(path, |path| next(path, b, c))
+    }
+    // An ACL is an extended attribute, and sets the mode too.
+    ["chmod", "lchmod", "chown", "lchown", "setxattr", "lsetxattr"]
+    next(path: usize, b: usize, c: usize, d: usize, e: usize) -> usize {
+        reachable(path, |path| undoable(Change::rights(), HERE, path, || next(path, b, c, d, e)))
+    }
+    ["fchmod", "fchown", "fsetxattr"] next(file: usize, b: usize, c: usize, d: usize, e: usize) -> usize {
+        undoable(Change::rights(), file, c"".as_ptr().expose_provenance(), || next(file, b, c, d, e))
+    }
+    ["fchmodat", "fchownat"] next(dir: usize, path: usize, c: usize, d: usize, e: usize) -> usize {
+        reachable(path, |path| undoable(Change::rights(), dir, path, || next(dir, path, c, d, e)))
     }
     ["access", "eaccess", "euidaccess"] next(path: usize, mode: usize) -> usize {
         reachable(path, |path| looking(HERE, path, next(path, mode)))
@@ -178,9 +189,8 @@ interpose! {
     ["unlinkat"] next(dir: usize, path: usize, flags: usize) -> usize {
         using(FileUse::Remove, dir, path, |path| next(dir, path, flags))
     }
-    ["fchmodat", "fchownat", "mkfifoat"]
-    next(dir: usize, path: usize, c: usize, d: usize, e: usize) -> usize {
-        reachable(path, |path| next(dir, path, c, d, e))
+    ["mkfifoat"] next(dir: usize, path: usize, mode: usize) -> usize {
+        reachable(path, |path| next(dir, path, mode))
     }
     ["rename"] next(old: usize, new: usize) -> usize {
         moving((HERE, old), (HERE, new), |old, new| next(old, new))

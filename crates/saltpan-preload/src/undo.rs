@@ -30,11 +30,25 @@ pub struct Change {
     pub may_only_read: bool,
     /// Whether it has made the name already, since only the call itself could choose one.
     pub has_made: bool,
+    /// Whether it changes only the mode or the group.
+    pub sets_rights: bool,
 }
 
 impl Change {
     pub fn new(kind: FileUse, makes: bool) -> Self {
-        Self { kind, makes, links: false, may_only_read: false, has_made: false }
+        Self {
+            kind,
+            makes,
+            links: false,
+            may_only_read: false,
+            has_made: false,
+            sets_rights: false,
+        }
+    }
+
+    /// That of `chmod` and `chown`.
+    pub fn rights() -> Self {
+        Self { sets_rights: true, ..Self::new(FileUse::Write, false) }
     }
 
     /// That of the old name of a hard link.
@@ -56,7 +70,7 @@ impl From<FileUse> for Change {
     }
 }
 
-struct Descriptor(c_int);
+pub struct Descriptor(pub c_int);
 
 impl Drop for Descriptor {
     fn drop(&mut self) {
@@ -110,7 +124,7 @@ fn is_first(result: c_long) -> Result<bool> {
     }
 }
 
-fn open(dir: c_int, path: &CStr, flags: c_int) -> Result<Descriptor> {
+pub fn open(dir: c_int, path: &CStr, flags: c_int) -> Result<Descriptor> {
     // SAFETY: the path is a C string.
     let file =
         unsafe { syscall(libc::SYS_openat, dir, path.as_ptr(), flags | libc::O_CLOEXEC, 0o600) };
@@ -229,7 +243,7 @@ pub fn save(
         (None, FileUse::MakeFolder) => Was::NoFolder,
         (None, _) => Was::Nothing,
         (Some(S_IFREG | S_IFLNK), _) => Was::File,
-        (Some(S_IFDIR), _) if takes_name => Was::Folder,
+        (Some(S_IFDIR), _) if takes_name || change.sets_rights => Was::Folder,
         _ => return Ok(None),
     };
     let folder = Name::of(format_args!("{UNDO_PREFIX}{pool:x}-{record:x}-{step}"));
@@ -243,6 +257,7 @@ pub fn save(
             describe(AT_FDCWD, real.as_ptr()).is_some_and(|it| it.st_ino == file.st_ino)
         };
         match found {
+            Some(file) if change.sets_rights => log.save_rights(real, was, &file).map(|()| false),
             Some(file) if change.links => {
                 log.put(&Name::of_file(&file, "from"), real).map(|_| false)
             }
@@ -298,6 +313,9 @@ fn copy_sparsely(from: c_int, to: &Descriptor, len: i64) -> Result<()> {
         copied
     }
 }
+
+/// Those of a note: what was there, and its device, inode, size, mode and group.
+type Numbers = [u64; 6];
 
 struct Log {
     folder: Descriptor,
@@ -359,6 +377,13 @@ impl Log {
         Ok(())
     }
 
+    /// The rights are the file's and not its name's, and their note does not bring its bytes back.
+    fn save_rights(&self, path: &CStr, was: Was, file: &libc::stat) -> Result<()> {
+        let numbers = [file.st_dev, file.st_ino, 0, file.st_mode.into(), file.st_gid.into()];
+        let (is_new, _) = self.put_note(&Name::of_file(file, "mode"), was, numbers, path)?;
+        if is_new { sync(&self.folder) } else { Ok(()) }
+    }
+
     /// Whether the step has brought this name along, by moving a folder of its own.
     #[inline(never)]
     fn is_in_moved_folder(&self, path: &[u8]) -> bool {
@@ -382,7 +407,7 @@ impl Log {
         found: Option<libc::stat>,
     ) -> Result<bool> {
         let is_brought = found.is_some() && self.is_in_moved_folder(path.to_bytes());
-        let (mut is_new, [first, first_device, first_inode]) =
+        let (mut is_new, [first, first_device, first_inode, ..]) =
             self.note(path, if is_brought { Was::Nothing } else { was }, found)?;
         let (had_folder, gone) =
             (first == Was::Folder as u64, Name::of_path(path.to_bytes(), "gone"));
@@ -432,28 +457,41 @@ impl Log {
         Ok(is_claimed)
     }
 
-    /// Notes what a name has, unless that is noted. Gives whether it was not, and the first three numbers
-    /// of the note that counts.
-    #[inline(never)]
-    fn note(&self, path: &CStr, was: Was, found: Option<libc::stat>) -> Result<(bool, [u64; 3])> {
-        let name = Name::of_path(path.to_bytes(), "was");
-        let (device, inode, mode, group) =
-            found.map_or((0, 0, 0, 0), |it| (it.st_dev, it.st_ino, it.st_mode, it.st_gid));
+    /// Notes what a name has, unless that is noted.
+    fn note(&self, path: &CStr, was: Was, found: Option<libc::stat>) -> Result<(bool, Numbers)> {
         let bytes = found.filter(|_| was == Was::File).map_or(Ok(0), |it| self.first_len(&it))?;
+        let numbers = found.map_or([0; 5], |it| {
+            let first = self.read_note(&Name::of_file(&it, "mode"));
+            let now = (it.st_mode.into(), it.st_gid.into());
+            let (mode, group) = first.map_or(now, |[.., mode, group]| (mode, group));
+            [it.st_dev, it.st_ino, bytes as u64, mode, group]
+        });
+        self.put_note(&Name::of_path(path.to_bytes(), "was"), was, numbers, path)
+    }
+
+    /// Makes a note, unless it is there. Gives whether it was not, and the numbers of the one that counts.
+    #[inline(never)]
+    fn put_note(
+        &self,
+        name: &Name,
+        was: Was,
+        [device, inode, bytes, mode, group]: [u64; 5],
+        path: &CStr,
+    ) -> Result<(bool, Numbers)> {
         let mut room = [0u8; PATH_BYTES + 100];
         let mut text = Cursor::new(&mut room[..]);
         write!(text, "{} {device} {inode} {bytes} {mode} {group} ", was as u8)?;
         text.write_all(path.to_bytes_with_nul())?;
-        let (log, name) = (self.folder.0, name.text().as_ptr());
-        // SAFETY: the names are C strings, and there is room for that much.
-        let is_new = unsafe {
-            let is_new = is_first(syscall(libc::SYS_symlinkat, room.as_ptr(), log, name))?;
-            checked(syscall(libc::SYS_readlinkat, log, name, room.as_mut_ptr(), room.len()))?;
-            is_new
-        };
-        let mut fields = room.split(|&byte| byte == b' ');
+        Ok((self.put(name, until_zero(&room))?, self.read_note(name)?))
+    }
+
+    fn read_note(&self, name: &Name) -> Result<Numbers> {
+        // The path may be cut off.
+        let mut room = [0; 128];
+        let text = read_link(self.folder.0, name.text(), &mut room)?.to_bytes();
+        let mut fields = text.split(|&byte| byte == b' ');
         let mut number = || str::from_utf8(fields.next()?).ok()?.parse().ok();
-        Ok((is_new, [(); 3].map(|()| number().unwrap_or(0))))
+        Ok([(); 6].map(|()| number().unwrap_or(0)))
     }
 
     /// A file with several names has the length that it had when the first of them was noted.

@@ -125,11 +125,12 @@ pub const UNDO_BASE_OFFSET: usize = 256;
 /// For each name that has been changed since so many steps committed, it has a symbolic link `*.was`.
 /// Its text is the number of a [`Was`], the device, inode, size, mode and group, and the path, parted by spaces.
 /// It counts only while there is a `*.THREAD.by` of the same stem: a call that fails takes its own away.
+/// `DEVICE-INODE.mode` has such a text for a file or folder whose mode or group has been set.
 /// `DEVICE-INODE.link` is a hard link to a file that has lost its name, and `DEVICE-INODE.copy` a copy of
 /// one that may have been overwritten, or could not be linked. `INODE.own` marks a folder that the step has
 /// made and moved, `INODE.remade` one that a rollback has made again, and `*.seen` an attempt that has
-/// rolled back before its ranks' start. Only the preloaded library reads the rest: `*.from` has the name that a hard link was
-/// made from, `*.len` the first length of a file with several names, and `*.gone` a removed folder.
+/// rolled back before its ranks' start. `*.from` has the name that a hard link was made from.
+/// Only the preloaded library reads the rest: `*.len` has the first length of a file with several names, and `*.gone` a removed folder.
 pub const UNDO_PREFIX: &str = ".saltpan-undo-";
 
 /// What a name had before it was first changed.

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
 
+use crate::rights::open_up_folder;
 use crate::undo::open;
 
 /// On a full disk, bytes are set aside in files of this size.
@@ -54,6 +55,8 @@ impl Aside<'_> {
 
     /// Moves the file, link or folder away.
     pub fn take(&self) -> Result<()> {
+        // A folder that changes its parent is written to.
+        open_up_folder(self.path);
         match fs::rename(self.path, self.place()?) {
             // It stays on its own file system.
             Err(Errno::XDEV) => {

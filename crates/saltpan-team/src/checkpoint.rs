@@ -16,6 +16,7 @@ use crate::inputs::{Details, Inputs, Opening};
 use crate::outputs::Outputs;
 use crate::overtaking::PastReads;
 use crate::pins::Changes;
+use crate::shared_outputs::Corrections;
 use crate::targets::Targets;
 use crate::trail::Trail;
 use saltpan_client::{
@@ -40,6 +41,28 @@ pub(crate) fn encode_state(
     let mut state = state.clone();
     state.insert(NOTES_KEY.into(), codec::encode(notes).to_vec());
     codec::encode(&(state, trail, inputs)).to_vec()
+}
+
+/// Changes the lengths of outputs in a rank's part.
+pub(crate) fn correct_outputs(part: &mut Vec<u8>, corrections: &Corrections) -> Result<()> {
+    if !corrections.is_empty() {
+        let (state, trail, inputs, mut notes) = decode_state(part)?;
+        notes.1.correct(corrections);
+        *part = encode_state(&state, &trail, &inputs, &notes);
+    }
+    Ok(())
+}
+
+fn decode_state(mut part: &[u8]) -> Result<(State, Trail, Inputs, Notes)> {
+    let rest = &mut part;
+    let mut state: State = take(rest)?.unwrap_or_default();
+    let notes = take(&mut &state.remove(NOTES_KEY).unwrap_or_default()[..])?;
+    Ok((
+        state,
+        take(rest)?.unwrap_or_default(),
+        take(rest)?.unwrap_or_default(),
+        notes.unwrap_or_default(),
+    ))
 }
 
 /// The most that one rank's [`State`] may take.
@@ -132,15 +155,7 @@ impl Checkpoint {
     }
 
     pub fn state(&self, rank: u32) -> Result<(State, Trail, Inputs, Notes)> {
-        let rest = &mut &self.entry(u64::from(rank) + 1)?[..];
-        let mut state: State = take(rest)?.unwrap_or_default();
-        let notes = take(&mut &state.remove(NOTES_KEY).unwrap_or_default()[..])?;
-        Ok((
-            state,
-            take(rest)?.unwrap_or_default(),
-            take(rest)?.unwrap_or_default(),
-            notes.unwrap_or_default(),
-        ))
+        decode_state(&self.entry(u64::from(rank) + 1)?)
     }
 
     pub fn reads(&self) -> Result<(PastReads, Option<(Changes, Targets)>)> {

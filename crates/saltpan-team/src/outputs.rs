@@ -11,6 +11,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, MutexGuard};
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::file_log::{self, FileEvent, MISSING, Signature, signature};
 use crate::looks::{Looks, MAX_LOOKS};
 use crate::open_files::{descriptors, family, mappings};
+use crate::shared_outputs::{Corrections, FileReport};
 use saltpan_client::lock;
 use saltpan_client::process::PerProcess;
 
@@ -37,6 +39,16 @@ struct Output {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Outputs(BTreeMap<OsString, Output>);
 
+impl Outputs {
+    pub fn correct(&mut self, corrections: &Corrections) {
+        for (path, bytes) in corrections {
+            if let (Some(output), &Some(bytes)) = (self.0.remove(path), bytes) {
+                self.0.insert(path.clone(), Output { bytes, ..output });
+            }
+        }
+    }
+}
+
 /// All its paths are free of symbolic links.
 #[derive(Default)]
 struct Local {
@@ -45,6 +57,10 @@ struct Local {
     has_begun_steps: bool,
     /// The open step's files.
     written: BTreeSet<PathBuf>,
+    /// Those, and the ones of its repeatable blocks.
+    changed: BTreeSet<PathBuf>,
+    /// That of the step that has ended, until rank 0 is told.
+    report: FileReport,
     /// Those of the code since the last step, each as it was before, and whether that code has done so.
     outside: BTreeMap<PathBuf, (Signature, bool)>,
     /// Names that the code outside the steps has cleared while they had no file, and the logs that the
@@ -128,6 +144,10 @@ pub(crate) fn recorded() -> Outputs {
     local().outputs.clone()
 }
 
+pub(crate) fn take_report() -> FileReport {
+    std::mem::take(&mut local().report)
+}
+
 /// The looks since the last [`take_looks`].
 pub(crate) fn looks() -> Looks {
     file_log::keep_events();
@@ -159,6 +179,7 @@ fn note(event: &FileEvent) {
         Some(false) => _ = local.inherited.remove(&path),
         _ => {}
     }
+    local.changed.extend(local.is_in_step.then(|| path.clone()));
     if event.is_repeatable {
         local.excused.insert(path);
     } else if local.is_in_step {
@@ -209,6 +230,7 @@ pub(crate) fn set_in_step(is_in_step: bool) {
     local.is_in_step = is_in_step;
     local.has_begun_steps = true;
     local.written.clear();
+    local.changed.clear();
     // That puts its length in the undo log.
     if let Some(path) =
         local.printed.as_ref().filter(|it| is_in_step && !covers(&local.excused, it))
@@ -241,11 +263,13 @@ pub(crate) fn end_step() -> Result<(), String> {
     all.retain(|it| !covers(&local.excused, it.0.as_ref()));
     all.sort_by_key(|it| std::cmp::Reverse(it.1.order));
     // Another rank's step may have moved or removed one.
-    let measured = all.into_iter().filter_map(|(path, output)| {
-        let bytes = std::fs::metadata(&path).ok()?.len();
-        Some((path, Output { bytes, ..output }))
-    });
-    local.outputs.0 = measured.take(MAX_OUTPUTS).collect();
+    let found = all.into_iter().filter_map(|it| Some((std::fs::metadata(&it.0).ok()?, it)));
+    let mut measured = Vec::new();
+    for (file, (path, output)) in found.take(MAX_OUTPUTS) {
+        local.outputs.0.insert(path.clone(), Output { bytes: file.len(), ..output });
+        measured.push((path, file.len(), file.ino()));
+    }
+    local.report = FileReport::new(&local.changed, measured);
     Ok(())
 }
 

@@ -19,6 +19,7 @@ use crate::looks::{self, Looks};
 use crate::overtaking::{self, Report, Watch};
 use crate::record::{Fence, Phase, Record};
 use crate::requeue::Run;
+use crate::shared_outputs::{self, FileReport};
 use crate::trail::Trail;
 use crate::undo::UndoLogs;
 use crate::unsaved::{Interval, SaveEvery};
@@ -91,6 +92,7 @@ struct Vote {
     report: Report,
     opening: Opening,
     looks: Looks,
+    files: FileReport,
 }
 
 pub(crate) struct Steps {
@@ -490,7 +492,13 @@ impl Steps {
         // A seat is lost with a node that stays away for longer.
         let wait = channel.seat().map(|_| ABSENCE_LIMIT);
         let decide = || {
-            let votes = Result::<Vec<_>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
+            let mut votes =
+                Result::<Vec<Vote>>::from_iter(votes.values().map(|it| codec::decode(it)))?;
+            let reports = Vec::from_iter(votes.iter().map(|vote| &vote.files));
+            for (corrections, vote) in shared_outputs::corrections(&reports).iter().zip(&mut votes)
+            {
+                checkpoint::correct_outputs(&mut vote.state, corrections)?;
+            }
             let usual = saltpan_client::limit_restart_wait(wait);
             let verdict = saltpan_client::guard::exempt(|| self.decide(&pool, &votes, must_leave));
             saltpan_client::limit_restart_wait(usual);
@@ -575,6 +583,7 @@ impl Steps {
                     report,
                     opening,
                     looks: outputs::take_looks(),
+                    files: outputs::take_report(),
                 });
             }
         };

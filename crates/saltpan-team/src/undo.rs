@@ -20,6 +20,7 @@ use saltpan_proto::preload::{UNDO_PREFIX, Was};
 
 use crate::aside::{Aside, copy_sparsely, lacks_room};
 use crate::file_log::unlogged;
+use crate::rights::Rights;
 
 /// Where a job that starts here keeps its undo logs: the working folder, or home if that is read-only.
 pub(crate) fn base() -> PathBuf {
@@ -118,18 +119,23 @@ impl UndoLogs {
         let then = log.metadata().map_err(|error| failed(&log, error))?;
         // What is new goes first, each folder after its files. Then a folder comes back before its files.
         notes.sort_by(|a, b| b.path.cmp(&a.path));
+        let rights = Rights::read(&log, &notes).map_err(|error| failed(&log, error))?;
+        rights.open_up();
         let (old, new): (Vec<_>, Vec<_>) = notes.iter().partition(|it| it.existed());
-        for (number, note) in new.iter().chain(old.iter().rev()).enumerate() {
-            let aside = Aside { folder: &aside, number, path: &note.path };
-            note.undo(&log, &aside).map_err(|error| failed(&note.path, error))?;
-        }
+        let undone =
+            new.iter().chain(old.iter().rev()).enumerate().try_for_each(|(number, note)| {
+                let aside = Aside { folder: &aside, number, path: &note.path };
+                note.undo(&log, &aside).map_err(|error| failed(&note.path, error))
+            });
+        rights.put_back();
+        undone?;
         let changed = notes.iter().flat_map(|it| it.path.ancestors().take(2));
         changed.chain([&*log]).for_each(|path| backdate(path, &then));
         Ok(aside.exists().then_some(aside))
     }
 }
 
-fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
     let entries = fs::Dir::new(open(folder, OFlags::DIRECTORY, 0)?)?;
     let path = |it: fs::DirEntry| folder.join(OsStr::from_bytes(it.file_name().to_bytes()));
     entries.map(|it| Ok(path(it?))).collect()
@@ -145,25 +151,26 @@ fn read_notes(log: &Path) -> Result<Vec<Note>> {
     let of_kind = |kind| all.iter().filter(move |it| it.extension() == Some(OsStr::new(kind)));
     let claimed = BTreeSet::from_iter(of_kind("by").map(|it| it.file_prefix()));
     let notes = of_kind("was").filter(|it| claimed.contains(&it.file_prefix()));
-    let read = |it: &PathBuf| {
-        let note = Note::parse(it.read_link()?.as_os_str().as_bytes());
-        note.ok_or_else(|| std::io::ErrorKind::InvalidData.into())
-    };
-    notes.map(read).collect()
+    notes.map(|it| Note::read(it)).collect()
 }
 
 /// What one name had.
-struct Note {
-    was: Was,
-    device: u64,
-    inode: u64,
+pub(crate) struct Note {
+    pub was: Was,
+    pub device: u64,
+    pub inode: u64,
     bytes: u64,
-    mode: u32,
-    group: u32,
-    path: PathBuf,
+    pub mode: u32,
+    pub group: u32,
+    pub path: PathBuf,
 }
 
 impl Note {
+    pub fn read(entry: &Path) -> Result<Self> {
+        let note = Self::parse(entry.read_link()?.as_os_str().as_bytes());
+        note.ok_or_else(|| std::io::ErrorKind::InvalidData.into())
+    }
+
     fn parse(text: &[u8]) -> Option<Self> {
         let mut fields = text.splitn(7, |&byte| byte == b' ');
         let mut number = || str::from_utf8(fields.next()?).ok()?.parse::<u64>().ok();
@@ -178,7 +185,7 @@ impl Note {
         })
     }
 
-    fn existed(&self) -> bool {
+    pub fn existed(&self) -> bool {
         matches!(self.was, Was::File | Was::Folder)
     }
 
@@ -200,7 +207,7 @@ impl Note {
             (Was::NoFolder, Some(_)) => _ = fs::rmdir(&self.path),
             (Was::Folder, _) if is_same != Some(true) => {
                 now.map(|_| aside.take()).transpose()?;
-                fs::mkdir(&self.path, Mode::from_raw_mode(self.mode))?;
+                fs::mkdir(&self.path, Mode::from_raw_mode(self.mode) | Mode::RWXU)?;
                 fs::symlink(".", remade(&self.path.symlink_metadata()?))?;
             }
             (Was::File, _) => self.restore(log, is_same, aside)?,
@@ -293,10 +300,10 @@ impl Note {
         let _ = fs::fchmod(file, Mode::from_raw_mode(mode));
     }
 
-    /// The step may have made the file read-only after it wrote to it.
+    /// The file may have been read-only before the step wrote to it, or after.
     fn open_to_write(&self) -> Result<File> {
         if fs::access(&self.path, Access::WRITE_OK).is_err() {
-            let _ = fs::chmod(&self.path, Mode::from_raw_mode(self.mode));
+            let _ = fs::chmod(&self.path, Mode::from_raw_mode(self.mode) | Mode::WUSR);
         }
         open(&self.path, OFlags::WRONLY, 0)
     }
