@@ -60,6 +60,8 @@ An independent tester (a model) found four more.
 | The first mode and group of each inode that a step sets are noted apart from its name. The rollback opens those folders up, undoes the rest, and then puts the rights back. | FLS3, FLS4 | An ordinary note: it would cut back a later edit to a file that only got a mode. Opening up every folder in the way: an outsider's seal should stop a rollback. |
 | When all have voted, rank 0 measures again each output that another rank has changed in the step, and commits that length. | FLS1 | A barrier before the ranks measure: one more round in every step of every job. Forgetting such outputs: a shared file would lose its check. |
 
+The test of FLS3 found one more: on another file system, a new file was set aside beside its name, which kept its new folder from going. It now goes beside the outermost new folder.
+
 The wrapper reads glibc's private list of actions, whose layout a test pins. A program that was linked to the `posix_spawn` of glibc before 2.15 gets the newer one, which does not hand a script with no `#!` to the shell.
 If rank 0 finds another inode than the rank did, it may see a namesake on its own disk, so it never raises that length. The cost of the further sync for each `chmod` was not measured.
 

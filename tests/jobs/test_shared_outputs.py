@@ -39,7 +39,7 @@ def test_a_restart_expects_what_all_ranks_left(stand_ins, tmp_path, monkeypatch,
     with restartable(stand_ins, 2, command, "--restart-every", 1) as job:
         errors = job.communicate(timeout=120)[1]
     assert job.returncode == 0, errors
-    assert "has what was undone" in errors
+    assert "with 2 steps committed" in errors
     assert "who added the rest" not in errors
 
 

@@ -22,7 +22,8 @@ team.declare_restartable(); os.chdir(sys.argv[1])
 def add(name):
     with open(name, "a") as f: f.write("more")
 def tree():
-    found = [(it, it.stat()) for it in sorted(Path().rglob("*"))]
+    # What is set aside on another file system stays beside its old name.
+    found = [(it, it.stat()) for it in sorted(Path().rglob("*")) if ".saltpan-" not in str(it)]
     return [(str(p), oct(s.st_mode), s.st_gid, p.is_file() and p.read_text()) for p, s in found]
 for step in team.once():
     assert not os.access("sealed", os.W_OK), "modes must bind this process"

@@ -42,6 +42,8 @@ pub(crate) struct Aside<'a> {
     pub folder: &'a Path,
     pub number: usize,
     pub path: &'a Path,
+    /// The outermost new folder that it is in, or else itself. Nothing may be left in such a folder.
+    pub outermost: &'a Path,
 }
 
 impl Aside<'_> {
@@ -62,7 +64,7 @@ impl Aside<'_> {
             Err(Errno::XDEV) => {
                 let mut name = self.folder.file_name().unwrap_or_default().to_owned();
                 name.push(format!("-{}", self.number));
-                let beside = self.path.with_file_name(name);
+                let beside = self.outermost.with_file_name(name);
                 fs::rename(self.path, &beside)?;
                 Ok(fs::symlink(beside, self.place()?)?)
             }

@@ -122,9 +122,12 @@ impl UndoLogs {
         let rights = Rights::read(&log, &notes).map_err(|error| failed(&log, error))?;
         rights.open_up();
         let (old, new): (Vec<_>, Vec<_>) = notes.iter().partition(|it| it.existed());
+        let made = BTreeSet::from_iter(new.iter().map(|it| &*it.path));
         let undone =
             new.iter().chain(old.iter().rev()).enumerate().try_for_each(|(number, note)| {
-                let aside = Aside { folder: &aside, number, path: &note.path };
+                let outermost = note.path.ancestors().filter(|it| made.contains(it)).last();
+                let outermost = outermost.unwrap_or(&note.path);
+                let aside = Aside { folder: &aside, number, path: &note.path, outermost };
                 note.undo(&log, &aside).map_err(|error| failed(&note.path, error))
             });
         rights.put_back();
