@@ -62,6 +62,8 @@ An independent tester (a model) found four more.
 
 The test of FLS3 found one more: on another file system, a new file was set aside beside its name, which kept its new folder from going. It now goes beside the outermost new folder.
 
+An older test then failed once, at a load of 125. A restart skipped its last loop with no round, so rank 0 moved a file while slower ranks were still checking it, and they refused the job. Skipping the last committed loop is now a barrier, as running it was.
+
 The wrapper reads glibc's private list of actions, whose layout a test pins. A program that was linked to the `posix_spawn` of glibc before 2.15 gets the newer one, which does not hand a script with no `#!` to the shell.
 If rank 0 finds another inode than the rank did, it may see a namesake on its own disk, so it never raises that length. The cost of the further sync for each `chmod` was not measured.
 

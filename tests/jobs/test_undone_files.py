@@ -459,6 +459,20 @@ def test_every_ranks_script_finds_the_files_put_back(stand_ins, here):
     assert [run(stand_ins, name, command, 3, DIE=it) for it in ("1", "")] == [1, 0]
 
 
+def test_no_rank_passes_the_last_loop_before_all_have_checked_their_files(stand_ins, here):
+    code = """
+        team.rank and time.sleep(0.5)
+        for step in team.once():
+            team.rank and Path("part").write_text("row")
+        team.rank or os.rename("part", "done")
+        team.barrier()
+        sys.exit(bool(os.environ["DIE"]))
+    """
+    name = secrets.token_hex(4)
+    assert [run(stand_ins, name, python(code), 2, DIE=it) for it in ("1", "")] == [1, 0]
+    assert (here / "done").read_text() == "row"
+
+
 def test_a_script_may_work_in_a_folder_that_has_been_put_back(stand_ins, here):
     (here / "work").mkdir()
     script = 'cd work && "$@" && cd .. && mv work/out . && rmdir work && [ -z "$DIE" ]'

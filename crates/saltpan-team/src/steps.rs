@@ -378,6 +378,10 @@ impl Steps {
             if let Some(problem) = compared? {
                 return Err(self.refuse(&problem));
             }
+            // The code that follows may change files, which a slower rank has yet to check.
+            if is_over && !self.is_behind() {
+                channel.exchange(Op::Barrier, &[])?;
+            }
         }
         channel.expect_unsaved(!is_over && !save_every.saves(0, count))?;
         self.position = if is_over { Position::Ended } else { Position::Entered };
