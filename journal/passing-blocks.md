@@ -122,6 +122,7 @@ While the array has a reader on the node, those blocks are now expected until th
 - Reading twice and four times as far ahead raised the stencil's reads from 7.7 GB to 8.5 and 10.3 in six sweeps, before the cure above. The depth stays.
 - **Not waking the pager for answers that nothing waits for** gained nothing: 426 CPU-s without it, against 429 to 441. The link's thread wakes for them anyway. It is in `bench/results/held-answers.patch`.
 - In a first set of six-sweep runs the stencil took 14 to 17 s with passing blocks, and 10 without. That was the disk's stall, which came and went: the pairs above do not show it.
+- **A cached range cost a block of traffic to read again.** Its first reading took the first block in pieces, and the second, by habit, asked for it whole. The same bytes now begin as they did before.
 - **A transposition became half as slow again,** and fetched 1.5 to 2.1 times its input where it had fetched 1.1. Its reading stream had the writer's share of the read-ahead too, and the writer was taken to be a sweep by habit.
   Now only sweeps get that share, and only reads have habits. The two were not told apart. `bench/access_orders --orders transpose --mib 512` is back at 1.1, with as many faults as before.
 - I took the stand-ins' data threads for the limit, and thought that they had two. They have four.

@@ -192,7 +192,7 @@ impl Policy {
             return None;
         }
         let view = self.views.get(id);
-        (is_near_start && access.is_remote && self.habits.expects_sweep(view)).then(|| {
+        (is_near_start && access.is_remote && self.habits.begins_sweep(view)).then(|| {
             view.strides.remember_extent(1, view.bytes() as i64);
             let stream = Stream::new(id, access.thread, &(start..start + 1), true);
             (stream, Heading { level: 0, backwards: false })

@@ -62,6 +62,8 @@ pub struct ViewInfo {
     pub grain_bytes: u64,
     /// If its blocks lie on huge pages in pairs: how far into one its offset zero is.
     pub huge_page_lead: Option<u64>,
+    /// Equal for views that start with the very same bytes of an array.
+    pub content: Option<[u64; 3]>,
 }
 
 /// Why a program is slow, where no pager could help it.

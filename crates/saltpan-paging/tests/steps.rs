@@ -43,6 +43,7 @@ impl Pager {
             kind: ViewKind::ReadOnly,
             grain_bytes: PAGE_BYTES,
             huge_page_lead: Some(0),
+            content: None,
         };
         self.policy.handle_open(id, info);
         (self.faults, self.fetched_bytes, self.late) = (0, 0, 0);

@@ -174,6 +174,11 @@ impl Backing {
             kind,
             grain_bytes: self.grain_bytes,
             huge_page_lead: Some(self.huge_page_lead()),
+            content: self
+                .opened
+                .as_ref()
+                .filter(|_| self.range.grid.len > 0)
+                .map(|it| [it.array.id.0, it.last_change.0, it.selection.array_offset(0)]),
         }
     }
 

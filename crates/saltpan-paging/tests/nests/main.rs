@@ -54,6 +54,7 @@ impl Pager {
             let is_written = id == 1 || nest.body == Body::Update;
             let info = ViewInfo {
                 huge_page_lead: None,
+                content: None,
                 offsets: 0..pages * PAGE_BYTES,
                 first_byte: 0,
                 strides: strides.filter(|_| !nest.flat).collect(),
