@@ -228,6 +228,7 @@ impl Cluster {
             store.clone(),
             saltpan_engine::Config { address, ..self.engine_config(number) },
         );
+        engine.host().spawn(engine.clone().check_links());
         Node { number, host: fake.clone(), engine, control, store }
     }
 

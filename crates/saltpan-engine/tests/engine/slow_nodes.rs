@@ -391,7 +391,6 @@ async fn unreachable(asked: &Node) -> Vec<(usize, Vec<usize>)> {
 fn both_ends_report_a_cut_link_in_an_idle_pool_and_nobody_reports_a_dead_node() {
     World::run(0, async |world| {
         let (pool, nodes) = found(world, 8).await;
-        nodes.iter().for_each(|it| it.host.host().spawn(it.engine.clone().check_links()));
         let asked = &nodes[leader(&nodes)];
         let others = Vec::from_iter((0..8).filter(|&it| it != leader(&nodes)));
         let [one, other, dead] = [others[0], others[3], others[5]];
