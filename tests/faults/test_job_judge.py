@@ -40,11 +40,23 @@ def test_a_right_record_passes(record: Record) -> None:
 
 def test_a_restart_may_repeat_an_unsaved_step_and_a_reader_must_not_see_it(record: Record) -> None:
     first, second, _ = (each for each in record.events["began"] if each["job"] == DISTURBED)
-    first["saves"], second["saved"] = False, 0
+    first.update(every=2, saves=False)
+    second.update(every=2, saved=0)
     assert [kind for _, kind, _ in Judge(record).found] == ["a reader saw an unsaved step"]
     record.events["looked"].clear()
     record.events["began"].append(first | {"born": 22, "t": 40})
     assert Judge(record).found == []
+
+
+def test_the_judge_does_not_take_a_jobs_word_that_a_due_step_was_unsaved(record: Record) -> None:
+    first, second, _ = (each for each in record.events["began"] if each["job"] == DISTURBED)
+    first["saves"], second["saved"] = False, 0
+    record.events["looked"].clear()
+    record.events["began"].append(first | {"born": 22, "t": 40})
+    assert {kind for _, kind, _ in Judge(record).found} == {
+        "a step that was due did not save",
+        "a restart repeated a committed step",
+    }
 
 
 @pytest.mark.parametrize(

@@ -14,6 +14,11 @@ from .programs import CALM, DISTURBED
 Event = dict[str, Any]
 
 
+def every(began: Event) -> int:
+    """The `save_every` of the loop in which this step began."""
+    return int(began.get("every", 1))
+
+
 class Judge(Timeline):
     def __init__(self, record: Record) -> None:
         super().__init__(record)
@@ -24,7 +29,11 @@ class Judge(Timeline):
         self.ranks = sorted({each["rank"] for each in self.began})
         self.audits = {each["audit"]: each for each in self.events["audit"]}
         # Each is a moment, and a number of steps that were surely committed by then.
-        self.proofs = [(each["t"], each.get("saved", each["began"])) for each in self.began]
+        # The schedule gives a least number, whatever the job itself says that it has saved.
+        self.proofs = [
+            (each["t"], max(each.get("saved", 0), each["began"] - each["began"] % every(each)))
+            for each in self.began
+        ]
         self.proofs += [
             (each["opened"], each["counts"][0])
             for each in self.events["looked"]
@@ -43,6 +52,9 @@ class Judge(Timeline):
         for each in self.began:
             is_new = each["began"] >= self.committed_by(each["born"])
             self.expect(is_new, [96], "a restart repeated a committed step", each)
+            may_skip = (each["began"] + 1) % every(each) != 0
+            is_kept = each.get("saves", True) or may_skip
+            self.expect(is_kept, [96], "a step that was due did not save", each)
         offers = {(e["offered"], e["rank"], e["pid"]) for e in self.events["offered"]}
         for name, audit in self.audits.items():
             count, made = audit["steps"] - 1, audit["made"]

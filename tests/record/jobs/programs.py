@@ -50,7 +50,8 @@ def rank(dir: Path, name: str, most_steps: int, save_every: int) -> None:
             y += np.random.default_rng(team.rank).random(y.shape)
     team.state["total"] = 0.0
     for step in team.steps(most_steps, save_every):
-        log(began=step.number, saves=step.saves, saved=team.state.get("saved", 0), **who, t=now())
+        saving = {"every": save_every, "saves": step.saves, "saved": team.state.get("saved", 0)}
+        log(began=step.number, **saving, **who, t=now())
         mirror = field.read(np.s_[ROWS - hi : ROWS - lo])
         with step.transaction(mirror, field.write(slab), made.append(1)) as (x, y, row):
             mean = team.allreduce(x.sum(axis=0)) / ROWS
