@@ -14,16 +14,18 @@ use crate::pool::{Node, Pool, begin, create, user};
 
 const RANKS: usize = 90;
 /// So many that the leader logs one request at a time.
-const RANGES: usize = 15_000;
+const LARGE_RANGES: usize = 15_000;
+/// So few that a request fits a caller's window in the log, which grows to take many at once.
+const WINDOW_RANGES: usize = 7500;
 
 /// Has every rank begin at once, on disks that take 0.2 s a call.
-async fn begin_all(pool: &Pool, nodes: &[Node]) -> Vec<Result<()>> {
-    create(&nodes[0].engine, RANKS).await;
+async fn begin_all(pool: &Pool, nodes: &[Node], ranks: usize, ranges: usize) -> Vec<Result<()>> {
+    create(&nodes[0].engine, ranks).await;
     let array = nodes[0].engine.array("field").await.unwrap().id;
     pool.disks.iter().for_each(|disk| disk.set_latency_ms(200..201));
     let begin = |rank: usize| async move {
         let own = || Index(vec![Axis::At(rank as i64)]);
-        let mut ranges = vec![Declared { array, intent: Intent::Read(own()) }; RANGES];
+        let mut ranges = vec![Declared { array, intent: Intent::Read(own()) }; ranges];
         ranges.push(Declared { array, intent: Intent::Write(own()) });
         let (user, owner) = (user(), LockOwner { pid: 1, thread: rank as u64 });
         let request =
@@ -32,7 +34,7 @@ async fn begin_all(pool: &Pool, nodes: &[Node]) -> Vec<Result<()>> {
             .await
             .map(drop)
     };
-    join_all((0..RANKS).map(begin)).await
+    join_all((0..ranks).map(begin)).await
 }
 
 #[test]
@@ -40,27 +42,68 @@ fn begins_wait_their_turn_at_an_overloaded_directory() {
     World::run(0, async |world| {
         let (pool, nodes) = Pool::found(world, 8, |it| it).await;
         let started = Instant::now();
-        assert_eq!(begin_all(&pool, &nodes).await, vec![Ok(()); RANKS]);
+        assert_eq!(begin_all(&pool, &nodes, RANKS, LARGE_RANGES).await, vec![Ok(()); RANKS]);
         assert!(started.elapsed() > Duration::from_secs(25), "it was not overloaded");
     });
 }
 
 #[test]
+fn begins_that_fit_a_window_succeed_on_slow_disks() {
+    World::run(0, async |world| {
+        let (pool, nodes) = Pool::found(world, 8, |it| it).await;
+        assert_eq!(begin_all(&pool, &nodes, RANKS, WINDOW_RANGES).await, vec![Ok(()); RANKS]);
+    });
+}
+
+/// Takes the quorum away so long `after` all have begun, and sees that each begin ends soon.
+async fn begin_all_and_lose_quorum(
+    world: World,
+    (ranks, ranges): (usize, usize),
+    after: Duration,
+) -> Vec<Result<()>> {
+    let (pool, mut nodes) = Pool::found(world, 5, |it| it).await;
+    nodes.sort_by_key(|node| node.control.role().leader);
+    let kill = async {
+        sleep(after).await;
+        nodes[..3].iter().for_each(|node| node.host.kill());
+        Instant::now()
+    };
+    let (begun, killed_at) = futures::join!(begin_all(&pool, &nodes[3..], ranks, ranges), kill);
+    assert!(killed_at.elapsed() < Duration::from_secs(20));
+    begun
+}
+
+fn is_unavailable(begun: &Result<()>) -> bool {
+    matches!(begun, Err(Error { kind: ErrorKind::Unavailable, reason: None, .. }))
+}
+
+#[test]
 fn begins_that_have_waited_long_fail_once_the_directory_has_no_quorum() {
     World::run(0, async |world| {
-        let (pool, mut nodes) = Pool::found(world, 5, |it| it).await;
-        nodes.sort_by_key(|node| node.control.role().leader);
-        let kill = async {
-            sleep(Duration::from_secs(15)).await;
-            nodes[..3].iter().for_each(|node| node.host.kill());
-            Instant::now()
-        };
-        let (begun, killed_at) = futures::join!(begin_all(&pool, &nodes[3..]), kill);
-        assert!(matches!(
-            begun[RANKS - 1],
-            Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
-        ));
-        assert!(killed_at.elapsed() < Duration::from_secs(20));
+        let after = Duration::from_secs(15);
+        let begun = begin_all_and_lose_quorum(world, (RANKS, LARGE_RANGES), after).await;
+        assert!(is_unavailable(&begun[RANKS - 1]));
+    });
+}
+
+#[test]
+fn begins_that_fit_a_window_fail_once_the_directory_has_no_quorum() {
+    World::run(0, async |world| {
+        let after = Duration::from_secs(1);
+        let begun = begin_all_and_lose_quorum(world, (RANKS, WINDOW_RANGES), after).await;
+        assert!(is_unavailable(&begun[RANKS - 1]));
+    });
+}
+
+/// So many are not served in the order of their ranks. Those that had their locks may still succeed.
+#[test]
+fn so_do_those_that_have_waited_long() {
+    const MANY_RANKS: usize = 600;
+    World::run(0, async |world| {
+        let after = Duration::from_secs(15);
+        let begun = begin_all_and_lose_quorum(world, (MANY_RANKS, WINDOW_RANGES), after).await;
+        assert!(begun.iter().all(|it| it.is_ok() || is_unavailable(it)));
+        assert!(begun.iter().any(is_unavailable), "none was still waiting");
     });
 }
 
