@@ -11,7 +11,9 @@ use futures::future::join_all;
 use saltpan_engine::{Config, Engine, LayoutPolicy, Transaction, Urgency};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{ArraySpec, CatalogChange, Error, ErrorKind, Intent, NodeId, Result, User};
+use saltpan_proto::{
+    ArraySpec, CatalogChange, Error, ErrorKind, Intent, NodeId, Reason, Result, User,
+};
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
 
@@ -775,6 +777,8 @@ async fn shrink(world: World, counts: [usize; 3], bytes: usize, has_snapshot: bo
     wait_s(if nodes.len() == 3 { 360 } else { 60 }).await;
     // So small a pool restarts only at an operator's word, which stops its users.
     if founders < 5 {
+        let refusal = begin(&nodes[0].engine, Intent::Write, 0..1).await.err();
+        assert_eq!(refusal.expect("nobody was stopped").reason, Some(Reason::InDoubt));
         let accept = CatalogChange::AcceptRecovery { is_for_everyone: true };
         nodes[0].engine.catalog(&operator(), accept).await.unwrap();
     }
