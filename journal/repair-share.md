@@ -29,6 +29,9 @@ That repair took only 5.8 s, which includes the start of the command and the win
 |--:|--:|--:|--:|--:|
 | 28 s | 70 s | 2.5 s | 5.5 s | 76 s |
 
+The data shrinks over a thousand times, so its extents are far below the 512 KiB from which one is cut into a stripe, and would be three copies. The setting `coded_from` lowers that size, and the benchmark sets it to 8 KiB
+so that it tests stripes. It is not the default because a small extent's cost lies in the number of writes, and a stripe takes eight or more where copies take three. Its cost on real small writes was not measured.
+
 **60 TB was not run.** It would take 39 GB of disk, and at these rates six hours. The data shows nothing of the rates of disks and links, nor of how long a real repair takes.
 
 ## The scrub

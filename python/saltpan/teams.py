@@ -173,6 +173,10 @@ class Team:
                 that begins so long after the last save. The last is always saved, and so is one
                 that a drain asks for. The others stay in the nodes' memory, where only this job's
                 later steps see them. A restart goes back to the last saved one.
+                Saving every tenth step wrote a twelfth as much to flash, and made a stencil that
+                fits the nodes' memory 2.8 times as fast. It is off by default because a crash then
+                costs all steps since the last save, and other programs see only saved ones. Use it
+                when steps are short and can be recomputed. See `journal/unsaved-steps.md`.
         """
         if not 0 <= operator.index(count) < 2**64:
             raise ValueError(f"a loop cannot have {count} steps")

@@ -89,7 +89,10 @@ pub struct Config {
     pub compress: Option<bool>,
     /// The size of a full extent's shards.
     pub shard_size: Option<Size>,
-    /// The stored size from which an extent is cut into a stripe. Only scale models lower it.
+    /// The stored size from which an extent is cut into a stripe, which as 6+2 takes 1.33 times its
+    /// size, where copies take three times. By default it is 512 KiB, because a smaller extent's cost lies
+    /// in the number of writes, and a stripe needs more of them. Lower it only for a scale model whose
+    /// data shrinks so much that it would have no stripes. See `journal/repair-share.md`.
     pub coded_from: Option<Size>,
     /// How much the background scrub reads each second. By default enough for a pass a day, and at least 16 MiB.
     pub scrub_rate: Option<Size>,
