@@ -100,7 +100,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
 | [repair-rates](repair-rates.md) | How near are repair and drains to the limit of the wire? |
 | [repair-share](repair-share.md) | How does repair get a fifth of a bandwidth that nobody knows, and how fast should the scrub read? |
-| [false-alarms](false-alarms.md) | How does `status` tell a loaded pool from slow or silent nodes, and find a cut link? |
+| [false-alarms](false-alarms.md) | How does `status` tell a loaded pool from slow or silent nodes, and find a cut link? Also KN48. |
 | [repair-pacing](repair-pacing.md) | How little can a drain copy, and how does repair yield to programs? |
 | [stable-copysets](stable-copysets.md) | How do copysets stay few through drains, repairs and new nodes? |
 | [wide-stripes](wide-stripes.md) | Is 12+3 better than 6+2, where there are fifteen failure domains? |

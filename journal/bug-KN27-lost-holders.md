@@ -8,7 +8,8 @@
 `Layout::is_protected` says what may be committed. An extent that lacks a shard must be readable without any two of its failure domains. The writer asks it whether to rebuild, and the directory
 asks it of every record, with the nodes that serve at that moment. So a writer with an old picture of the pool is only turned back.
 
-The simulation tries every pair of domains on every extent of every commit, with code of its own. The planted bug `CommitTooThin` makes the rule count one loss too few, and is caught.
+The simulation tries pairs of losses on the extents of each commit, with code of its own, in pools where three or more nodes store data. They are pairs of racks for an extent that lacks a shard, except during an outage,
+when the pool may not know that nodes have moved. Otherwise they are pairs of nodes. The planted bug `CommitTooThin` makes the rule count one loss too few, and is caught.
 A holder that has died unnoticed still counts, as it always has: that loss is one of the two.
 
 ## What each part gains
@@ -43,4 +44,4 @@ are on their way, as a small shard's laggard is. A wrong guess costs a few shard
 
 `a_node_that_stutters_is_named_and_avoided_until_it_recovers` allows sweeps 1.2 times their usual time. With these changes it failed at 1.205, until an unrelated change to the flash shifted its trace.
 To see whether that was a cost, I ran its two cases on five other seeds. The mean was 1.08 with the echo and the turns, and 1.09 without both; the one run over the limit, 1.21, was without. So any change
-that shifts the trace may fail it. The test was left as it is.
+that shifts the trace may fail it. The test was left as it is, and the miss is [KN48](false-alarms.md).

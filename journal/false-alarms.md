@@ -19,6 +19,21 @@ Time that a hypervisor steals is not on the run queue, so a machine that really 
 **Cut links.** The leader hears both ends, so only they can know. Each node dials one peer a second, in turn, and keeps calling those that failed it, in a dial or in real traffic. After 5 s, which outlasts a lease,
 it reports them, and `status` names the node with the most. A dial leaves no connection, so 2,500 nodes do not end up with one between every pair.
 
-The check is started by the daemon, and the simulation runs it only in its own test. At first the engine started it. Its dials then drew from the simulation's random numbers, and
+The daemon starts the check, and so do the engine's test pools and the simulation. Its dials draw from the simulation's random numbers. When it was first added,
 `a_node_that_loses_packets_is_named_and_avoided_until_it_recovers` failed with sweeps of 1.24 times the usual, against a limit of 1.2. Ten seeds gave 1.02 to 1.18 without the check and 1.04 to 1.21 with it, and a mean of 1.12 both times.
-So the check costs nothing there, and that test's limit lies within its own spread.
+The check was then taken out of the simulation, which was wrong: the fault tests no longer ran what real nodes run. It is back, and the test passes on its seed only because other changes have shifted the trace.
+
+## A slow node costs more than a dead one (KN48, open)
+
+These are the sweeps of `costs_no_more_than_a_dead_node` over their usual time, in simulated time, with the check running. The node is one of five voters among eight nodes.
+
+| The node | Seeds | Mean | Most |
+|---|--:|--:|--:|
+| Is sound | 9 | 0.98 | 1.03 |
+| Is dead | 10 | 1.02 | 1.07 |
+| Loses packets | 30 | 1.09 | 1.19 |
+| Stutters | 30 | 1.10 | **1.21**, on seed 17 |
+| Stutters, and was the leader | 10 | 1.07 | 1.14 |
+
+So it is not only the spread of a mean of twelve sweeps. A node that is named and avoided adds about 3 ms more to a sweep of 39 ms than a dead one, and the spread then takes a few seeds over the limit.
+No measured sweep of the first ten seeds took over 62 ms, so none waited out a stutter of 190 ms. The cause was not found. The limits and seeds of the tests stand, and any change that shifts their traces may fail one.

@@ -143,7 +143,11 @@ impl Harm {
 }
 
 fn costs_no_more_than_a_dead_node(harm: Harm, size: usize, leads: bool) {
-    World::run(0, async |world| {
+    costs_no_more_on_seed(0, harm, size, leads);
+}
+
+fn costs_no_more_on_seed(seed: u64, harm: Harm, size: usize, leads: bool) {
+    World::run(seed, async |world| {
         let (pool, nodes) = found(world, size).await;
         let slow = (leader(&nodes) + usize::from(!leads) * 3) % size;
         let mut job = Job::start(&nodes, slow).await;
@@ -183,6 +187,16 @@ fn a_node_that_loses_packets_is_named_and_avoided_until_it_recovers() {
 fn a_node_that_stutters_is_named_and_avoided_until_it_recovers() {
     costs_no_more_than_a_dead_node(Harm::Stutter { stopped_ms: 190 }, 8, false);
     costs_no_more_than_a_dead_node(Harm::Stutter { stopped_ms: 190 }, 8, true);
+}
+
+/// The mean is 1.1 times the usual, so only about one seed in thirty is over the limit. Seed 17 is, and
+/// the later ones are there for when a change shifts the traces.
+#[test]
+#[should_panic(expected = "sweeps take")] // Known issue KN48.
+fn a_node_that_stutters_costs_as_little_whatever_the_seed() {
+    for seed in 17..300 {
+        costs_no_more_on_seed(seed, Harm::Stutter { stopped_ms: 190 }, 8, false);
+    }
 }
 
 /// The job never rests, since a mild fault is named only if it keeps peers waiting for much of the time.
