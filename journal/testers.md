@@ -37,6 +37,9 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `e4d9e49f` | The rule for rights | 8 | RGT | 0 | 0 | 5 | 0 | 3 | Not counted | Not counted |
 | `e4d9e49f` | Format 10, forced recovery, and a recorded check | 18 | FMT | 0 | 4 | 0 | 0 | 1 | Not counted | Not counted |
 | `9c498749` | The undoing of a step's files | 5 | UND | 4 | 2 | 1 | 0 | 5 | 12 | Not counted |
+| `2dc5c7b3` | Unsaved steps, `--mpi`, and a job's files | 13 | UNS, FLS | 0 | 3 | 0 | 0 | 6 | Not counted | Not counted |
+| `2dc5c7b3` | Files in place | 8 | ARC | 0 | 1 | 0 | 0 | 4 | Not counted | Not counted |
+| `d58db53a` | The core, by a recorded check | 20 | None | 0 | 0 | 0 | 0 | 2 | Not counted | Not counted |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
@@ -63,6 +66,11 @@ After the fixes of those testers' finds, but for UND's, four runs had no lost da
 Seed 771301 had no stall this time, at a load of 55 to 120, but showed REC40. They did not reach power loss, memory caps or upgrades.
 
 At `5b04f6ef` the full campaign was right to the bit: plain (47.9 s), with `--team --kill-two` (59.3 s) and with `--drain-one` (55.8 s), one run each.
+
+At `d58db53a`, after the changes to commits, repair, the directory and the pager, a tester made 15 runs at a load of about 200. They lost no commit and gave no wrong byte, and no end call took over 10 s.
+Three were the project's recorders, with seeds 910271 to 910273. The tester's own covered 64 ranks on tiles with halos, long writes on 17 nodes, paused readers, sweeps beyond memory, and nearly full flash.
+Two documents promised too much, and were corrected: a holder that has just fallen silent still counts towards a commit, and a doomed load waits 90 s after its node's crash.
+They did not reach an unprivileged user, power cuts or memory caps. Later changes to habits, to turns near full flash and to jobs' files came after this check. No tester has tried the fixes of the UNS, FLS and ARC finds.
 
 No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds. Nor has any tried stand-ins under cgroup v2.
 

@@ -80,3 +80,22 @@ The machines took 203 core-hours in all.
 Written before any machine was started. On one machine the eight nodes share a virtual disk that stalls, and one memory system.
 So: **what are fewer bytes and less processor time worth when each node has its own disk and memory, and the analyses read slabs that other nodes wrote?**
 Eight machines answer it, with `668aae01` and the new code in turn.
+
+Each machine had eight cores and a node of 256 MiB, and each analysed the slabs of the node four places on. The new code was `d58db53a`. Every answer was right ([raw](../bench/results/breakdown.txt)).
+
+| Three runs each, in turn | `668aae01` | New |
+|---|--:|--:|
+| **The campaign, s** | **98, 118, 79** | **128, 91, 77** |
+| The host took, of the cores in the stencil | 15%, 21%, 15% | 21%, 15%, 18% |
+| Stencil: half of the nodes done, s | 53, 62, 43 | 61, 46, 44 |
+| … all done | 75, 91, 59 | 88, 60, 56 |
+| K-means: half done; all done, s | 9, 11, 9; 22, 25, 19 | 12, 10, 9; 37, 29, 20 |
+| The stencil's GB written; read; sent | 108; 23; 60 | 97; 18; 57 |
+| Its cores idle; disks busy | 59 to 62%; 20 to 24% | 55 to 60%; 20 to 23% |
+| Six sweeps with compression off, one run, s | 57 | 46 |
+
+**These machines cannot answer the question.** A run's time goes with what the host stole, and the two versions overlap. The new code writes 11% less and reads 22% less. K-means was slower with it in all three pairs, by its tail: its median node was level.
+Neither cores nor disks are near their limit here. In the first pair, ranks waited for a page 58% of the stencil and for each other 28%, and the last node's lateness was waits for pages and for a core.
+The least that the arithmetic needs is about 5 s. A round trip through these tunnels takes 2 ms at best, so I suspect that a stand-in's small windows bind it. That was not tested.
+
+The run at the site's size was not repeated. These machines took 19 core-hours.
