@@ -48,4 +48,22 @@ The leader tells each node the most that one write could get if every old versio
 size in the message. Known means foreseen by the client, or placed already. The declared size cannot be used, since the write may be sparse or compress. So a write that fails well short of that bound, or
 while any old version exists, still waits its 6 s. Its message now begins with the full flash, and not with the user's share of it.
 
-**Left.** A begin waits with its locks and pins, so ranks that read the array which they rewrite keep each other's old versions, as they did before.
+## Refusals in a row
+
+Turns made a test hang that had taken 66 s: sixteen threads write 20 MiB each, eight times, to three nodes that have room for five. Each write that could not fit started alone, and waited its 6 s
+for room while all others waited for it. That is 128 times 6 s. Two things were wrong.
+
+- A first claim assumed 6+2 stripes, but three nodes keep three copies. Eleven writers started where five fitted, and ten were refused. A first claim now follows the layout.
+- Nothing was learnt from a refusal. Now a write that is refused with the flash to itself makes claims as large *hopeless*. They start without turns, since a claim is only an estimate, and wait 2 s for room.
+  The leader forgets that once the room would take the claim, once committed flash is freed or nodes are added, or after a minute.
+
+| Option | Verdict |
+|---|---|
+| Release the whole queue at a refusal | Not built. A round would take 12 s, and smaller writes that fit one after another would starve each other again. |
+| Learn from any refusal | Not built. Writers that were let in together by a wrong estimate would keep each other hopeless. |
+| Refuse by the claim, at the begin | Not built. The write may be sparse, or compress. |
+
+A refused write keeps its flash while its view is bound, which in a loop is until the next begin returns. So a writer that is alone can be refused for room that those in the queue hold.
+They are then hopeless, start, and drop their views.
+
+**Left.** Hopeless writers that try again without a pause still compete for room with a smaller write that has its turn. A begin waits with its locks and pins, so ranks that read the array which they rewrite keep each other's old versions, as they did before.

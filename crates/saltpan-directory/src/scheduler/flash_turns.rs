@@ -5,6 +5,7 @@
 //! claims do not fit wait in a queue. A turn only orders writers: the holders still decide what fits.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use itertools::Itertools;
 use saltpan_proto::NodeId;
@@ -17,6 +18,8 @@ use crate::usage::{Account, LAPSES};
 const STRIPE_WIDTH: usize = 8;
 /// No writer gets beyond this, even with all of the holders' reserve.
 const WRITERS_FLASH_PERCENT: u64 = 92;
+/// Room may come unseen while others keep filling it, so a refusal is not relied on for longer.
+const HOPELESS_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct FlashTurns {
@@ -32,10 +35,23 @@ pub(super) struct FlashTurns {
     viewed_bytes: u64,
     most_bytes: Option<u64>,
     is_repair_due: bool,
+    /// The flash that nothing committed takes.
+    unheld_bytes: u64,
+    now: Duration,
+    refusal: Option<Refusal>,
+}
+
+/// A write did not fit although it had the flash to itself. Turns would not help others as large, which
+/// would only wait for their refusals one after another.
+#[derive(Debug)]
+struct Refusal {
+    claimed_bytes: u64,
+    unheld_bytes: u64,
+    at: Duration,
 }
 
 impl FlashTurns {
-    pub fn poll(&mut self, directory: &Directory) {
+    pub fn poll(&mut self, now: Duration, directory: &Directory) {
         let members = &directory.membership().members;
         let serves = |id: &NodeId| members.get(id).is_some_and(|it| it.state.serves());
         self.reports.retain(|id, _| serves(id));
@@ -50,6 +66,14 @@ impl FlashTurns {
         self.viewed_bytes = viewed_bytes(directory);
         self.most_bytes = Some(most_bytes(directory));
         self.is_repair_due = !directory.series.health().needing_repair.is_empty();
+        self.unheld_bytes =
+            directory.nodes.flash_bytes.saturating_sub(directory.series.all_held_bytes());
+        self.now = now;
+        self.refusal.take_if(|it| {
+            self.room_bytes >= it.claimed_bytes
+                || self.unheld_bytes > it.unheld_bytes.saturating_add(it.claimed_bytes / 64)
+                || self.now > it.at + HOPELESS_FOR
+        });
     }
 
     pub fn handle_report(&mut self, node: NodeId, mut report: FlashClaims) -> FlashGrant {
@@ -59,6 +83,10 @@ impl FlashTurns {
         // Those whose turn it is may be waiting for the rest: at a barrier, or for room that their views keep.
         if report.has_stalled && self.claimed_bytes == 0 {
             self.released = self.queue.len();
+        }
+        if let Some(claimed_bytes) = report.refused_bytes {
+            let (unheld_bytes, at) = (self.unheld_bytes, self.now);
+            self.refusal = Some(Refusal { claimed_bytes, unheld_bytes, at });
         }
         let free_bytes = (self.room_bytes + self.viewed_bytes).saturating_sub(self.claimed_bytes);
         let place = self.queue.iter().position(|&id| id == node);
@@ -87,6 +115,8 @@ impl FlashTurns {
             most_bytes,
             is_repair_due: self.is_repair_due,
             do_views_keep_flash: self.viewed_bytes > 0,
+            do_others_write: of_others > 0,
+            hopeless_bytes: self.refusal.as_ref().map(|it| it.claimed_bytes),
         }
     }
 

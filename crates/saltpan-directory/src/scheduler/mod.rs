@@ -245,7 +245,7 @@ impl Scheduler {
         maintenance.extend(self.holds.poll(clock, directory, &self.leases));
         maintenance.extend(self.orphans.poll(clock, directory, &self.leases));
         maintenance.extend(self.overtaking.poll(clock, &directory.locks));
-        self.flash_turns.poll(directory);
+        self.flash_turns.poll(clock, directory);
         self.most_extent_bytes = self.leases.most_extent_bytes();
         self.dispatcher.poll(clock, directory, &self.leases, self.slow_nodes.named(clock));
         self.awaits_reports = directory.arrays.awaits_horizon();

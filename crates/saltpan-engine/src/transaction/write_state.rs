@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{Error, ExtentId, Outcome, Result, Size, TxnId, Version};
+use saltpan_proto::{Error, ErrorKind, ExtentId, Outcome, Result, Size, TxnId, Version};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -130,7 +130,8 @@ impl WriteState {
         let is_first = self.lack_of_room().is_none();
         let mut state = self.state.lock();
         let since = state.no_room_since.filter(|_| !is_first).unwrap_or_else(Instant::now);
-        (state.no_room, state.no_room_since) = (Some((self.node.host.now(), error)), Some(since));
+        (state.no_room, state.no_room_since) =
+            (Some((self.node.host.now(), error.clone())), Some(since));
         // Holders turn a write down a little before it has all that the leader counts.
         let least_bytes = state.foreseen_bytes.max(state.placed_bytes + state.placed_bytes / 8);
         drop(state);
@@ -141,6 +142,8 @@ impl WriteState {
                  left; delete arrays or snapshots, write less at a time, or add nodes",
                 Size(most_bytes)
             )));
+        } else if self.node.flash_turns.should_give_up(self.id, since) {
+            self.doom(error);
         }
     }
 
@@ -236,6 +239,9 @@ impl WriteState {
 
     /// Keeps the transaction from committing, because some of its bytes cannot be protected.
     pub fn doom(&self, error: Error) {
+        if error.kind == ErrorKind::NoSpace && !*self.is_doomed.borrow() {
+            self.node.flash_turns.note_refused(self.id);
+        }
         self.state.lock().failure.get_or_insert(error);
         self.is_doomed.send_replace(true);
     }

@@ -161,3 +161,30 @@ fn neither_a_modest_write_nor_a_second_of_one_thread_waits_for_large_ones() {
         assert!(started.elapsed() > Duration::from_secs(24), "they did not take turns");
     });
 }
+
+/// Each would take just more of the flash than is left. Afterwards, rewrites that fit
+/// one after another still take turns.
+#[test]
+fn writes_that_do_not_fit_are_not_refused_one_after_another() {
+    World::run(0, async |world| {
+        let (_pool, nodes) = filled(world, 15).await;
+        let (started, len) = (Instant::now(), 54 * SLAB_BYTES);
+        let refused = async |writer: usize| {
+            for _ in 0..2 {
+                let txn = begin_write(&nodes, writer, 15 * SLAB_BYTES, len).await;
+                for at in (0..len).step_by(EXTENT_BYTES) {
+                    let result = txn.write(0, &[(at as u64, &vec![1; EXTENT_BYTES])]).await;
+                    if result.is_err() || txn.failure().is_some() {
+                        break;
+                    }
+                }
+                let error = txn.commit(WITHIN).await.unwrap_err();
+                assert!(matches!(error, Error { kind: ErrorKind::NoSpace, .. }), "{error}");
+            }
+        };
+        join_all((0..WRITERS).map(refused)).await;
+        assert!(started.elapsed() < Duration::from_secs(24), "{:?}", started.elapsed());
+        sleep(Duration::from_secs(5)).await;
+        rewrite_together(&nodes, 15 * SLAB_BYTES, 15, 2).await;
+    });
+}

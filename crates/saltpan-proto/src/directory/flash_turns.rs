@@ -15,6 +15,9 @@ pub struct FlashClaims {
     pub waiting_bytes: u64,
     /// Since the last report, a transaction has lost its turn because it was not writing.
     pub has_stalled: bool,
+    /// Since the last report, a transaction that claimed so much has been refused with the flash to itself.
+    #[serde(default)]
+    pub refused_bytes: Option<u64>,
 }
 
 /// The leader's answer to [`FlashClaims`].
@@ -30,4 +33,10 @@ pub struct FlashGrant {
     pub is_repair_due: bool,
     /// Some programs' views keep old versions.
     pub do_views_keep_flash: bool,
+    /// Other nodes' transactions have turns.
+    #[serde(default)]
+    pub do_others_write: bool,
+    /// A claim of so much has been refused with the flash to itself, and no room has come since.
+    #[serde(default)]
+    pub hopeless_bytes: Option<u64>,
 }
