@@ -54,14 +54,18 @@ Turns made a test hang that had taken 66 s: sixteen threads write 20 MiB each, e
 for room while all others waited for it. That is 128 times 6 s. Two things were wrong.
 
 - A first claim assumed 6+2 stripes, but three nodes keep three copies. Eleven writers started where five fitted, and ten were refused. A first claim now follows the layout.
-- Nothing was learnt from a refusal. Now a write that is refused with the flash to itself makes claims as large *hopeless*. They start without turns, since a claim is only an estimate, and wait 2 s for room.
-  The leader forgets that once the room would take the claim, once committed flash is freed or nodes are added, or after a minute.
+- Nothing was learnt from a refusal. Now a write that is refused with the flash to itself makes claims as large *hopeless*. They start without turns, since a claim is only an estimate, and wait half a second for room.
+  One that runs alone holds nobody up, and waits its 6 s: it may be a sparser second attempt, behind the first one's garbage.
+  The leader forgets that once the room would take the claim, once something is deleted, once committed flash is freed or nodes are added, or after a minute.
 
 | Option | Verdict |
 |---|---|
 | Release the whole queue at a refusal | Not built. A round would take 12 s, and smaller writes that fit one after another would starve each other again. |
 | Learn from any refusal | Not built. Writers that were let in together by a wrong estimate would keep each other hopeless. |
 | Refuse by the claim, at the begin | Not built. The write may be sparse, or compress. |
+
+The first version took 137 s. I had expected the writers to wait side by side, but their stores stand behind each other's extents, so a round goes in about three waves. Those that stood still
+counted as stalled, were forgotten, and waited 6 s. With that mended, the 128 writes took 23 s with a wait of 0.5 s and 44 s with 1 s. With 2 s, 93 had ended after 48 s (one run each, on a busy machine).
 
 A refused write keeps its flash while its view is bound, which in a loop is until the next begin returns. So a writer that is alone can be refused for room that those in the queue hold.
 They are then hopeless, start, and drop their views.

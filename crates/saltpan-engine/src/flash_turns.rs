@@ -5,7 +5,7 @@
 //! Waiting is never a reason to refuse a write, and a turn is no promise of room.
 //!
 //! Once a write has been refused with the flash to itself, those as large are *hopeless* until room comes.
-//! They start without turns, since they may yet be sparse or compress, but do not wait long for room.
+//! They start without turns, since they may yet be sparse or compress, but do not hold each other up for long.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -22,8 +22,8 @@ const LEAST_DECLARED_BYTES: u64 = 1 << 20;
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// It also does if it falls behind the pace at which it would be done in this time.
 const LONGEST_TURN: Duration = Duration::from_secs(60);
-/// How long a hopeless write waits for room.
-const HOPELESS_WAIT: Duration = Duration::from_secs(2);
+/// How long a hopeless write waits for room beside others, whose stores stand behind its extents.
+const HOPELESS_WAIT: Duration = Duration::from_millis(500);
 const MOST_ARRAYS_REMEMBERED: usize = 256;
 
 pub(crate) struct FlashTurns(Mutex<State>);
@@ -73,7 +73,8 @@ impl State {
     }
 
     fn note_company(&mut self) {
-        let large = self.writing.values().filter(|it| !it.has_passed || it.is_hopeless);
+        let is_large = |it: &&Claim| !it.has_passed || it.is_hopeless && !it.has_stalled();
+        let large = self.writing.values().filter(is_large);
         if self.grant.do_others_write || large.count() > 1 {
             self.writing.values_mut().for_each(|it| it.had_company = true);
         }
@@ -204,11 +205,15 @@ impl FlashTurns {
         }
     }
 
-    /// Whether a write that has lacked room `since` then is to wait no longer.
+    /// Whether a write that has lacked room `since` then is to wait no longer. That takes a later word from
+    /// the leader, so that a slow heartbeat cannot hide a deletion.
     pub fn should_give_up(&self, txn: TxnId, since: Instant) -> bool {
         let state = self.0.lock();
-        since.elapsed() >= HOPELESS_WAIT
-            && state.writing.get(&txn).is_some_and(|it| it.is_hopeless && state.is_hopeless(it))
+        state.granted_at >= since + HOPELESS_WAIT
+            && state
+                .writing
+                .get(&txn)
+                .is_some_and(|it| it.is_hopeless && it.had_company && state.is_hopeless(it))
     }
 
     /// A write has been refused for lack of space.
@@ -244,7 +249,8 @@ impl FlashTurns {
     /// For a heartbeat, with the `room_bytes` of this node's flash.
     pub fn report(&self, room_bytes: u64) -> FlashClaims {
         let mut state = self.0.lock();
-        let stalled = state.writing.extract_if(.., |_, claim| claim.has_stalled());
+        // A hopeless write has no turn to lose, and often stands still behind the others' extents.
+        let stalled = state.writing.extract_if(.., |_, it| !it.is_hopeless && it.has_stalled());
         let has_stalled = stalled.filter(|(_, claim)| !claim.has_passed).count() > 0;
         let refused_bytes = state.refused_bytes.take();
         let in_turn = state.writing.values().filter(|it| !it.has_passed);

@@ -37,6 +37,8 @@ pub(super) struct FlashTurns {
     is_repair_due: bool,
     /// The flash that nothing committed takes.
     unheld_bytes: u64,
+    /// Something has been deleted, and still takes flash.
+    is_freeing: bool,
     now: Duration,
     refusal: Option<Refusal>,
 }
@@ -69,8 +71,10 @@ impl FlashTurns {
         self.unheld_bytes =
             directory.nodes.flash_bytes.saturating_sub(directory.series.all_held_bytes());
         self.now = now;
+        let was_freeing = std::mem::replace(&mut self.is_freeing, directory.has_anything_to_free());
         self.refusal.take_if(|it| {
-            self.room_bytes >= it.claimed_bytes
+            (self.is_freeing && !was_freeing)
+                || self.room_bytes >= it.claimed_bytes
                 || self.unheld_bytes > it.unheld_bytes.saturating_add(it.claimed_bytes / 64)
                 || self.now > it.at + HOPELESS_FOR
         });
