@@ -55,7 +55,7 @@ for room while all others waited for it. That is 128 times 6 s. Two things were 
 
 - A first claim assumed 6+2 stripes, but three nodes keep three copies. Eleven writers started where five fitted, and ten were refused. A first claim now follows the layout.
 - Nothing was learnt from a refusal. Now a write that is refused with the flash to itself makes claims as large *hopeless*. They start without turns, since a claim is only an estimate, and wait half a second for room.
-  One that runs alone holds nobody up, and waits its 6 s: it may be a sparser second attempt, behind the first one's garbage.
+  One that is alone on its node waits 2 s: it may be a sparser second attempt, behind the first one's garbage. With the full 6 s, eight simulated nodes needed 39 s for two refusals each.
   The leader forgets that once the room would take the claim, once something is deleted, once committed flash is freed or nodes are added, or after a minute.
 
 | Option | Verdict |

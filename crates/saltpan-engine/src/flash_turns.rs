@@ -22,8 +22,10 @@ const LEAST_DECLARED_BYTES: u64 = 1 << 20;
 const STALLED_AFTER: Duration = Duration::from_secs(2);
 /// It also does if it falls behind the pace at which it would be done in this time.
 const LONGEST_TURN: Duration = Duration::from_secs(60);
-/// How long a hopeless write waits for room beside others, whose stores stand behind its extents.
-const HOPELESS_WAIT: Duration = Duration::from_millis(500);
+/// How long a hopeless write waits for room. An earlier attempt's garbage is freed in that time.
+const HOPELESS_WAIT: Duration = Duration::from_secs(2);
+/// Likewise beside other large writes, whose stores may stand behind its extents.
+const HOPELESS_WAIT_IN_COMPANY: Duration = Duration::from_millis(500);
 const MOST_ARRAYS_REMEMBERED: usize = 256;
 
 pub(crate) struct FlashTurns(Mutex<State>);
@@ -209,11 +211,10 @@ impl FlashTurns {
     /// the leader, so that a slow heartbeat cannot hide a deletion.
     pub fn should_give_up(&self, txn: TxnId, since: Instant) -> bool {
         let state = self.0.lock();
-        state.granted_at >= since + HOPELESS_WAIT
-            && state
-                .writing
-                .get(&txn)
-                .is_some_and(|it| it.is_hopeless && it.had_company && state.is_hopeless(it))
+        state.writing.get(&txn).is_some_and(|it| {
+            let wait = if it.had_company { HOPELESS_WAIT_IN_COMPANY } else { HOPELESS_WAIT };
+            it.is_hopeless && state.is_hopeless(it) && state.granted_at >= since + wait
+        })
     }
 
     /// A write has been refused for lack of space.
