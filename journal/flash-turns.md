@@ -66,6 +66,7 @@ for room while all others waited for it. That is 128 times 6 s. Two things were 
 
 The first version took 137 s. I had expected the writers to wait side by side, but their stores stand behind each other's extents, so a round goes in about three waves. Those that stood still
 counted as stalled, were forgotten, and waited 6 s. With that mended, the 128 writes took 23 s with a wait of 0.5 s and 44 s with 1 s. With 2 s, 93 had ended after 48 s (one run each, on a busy machine).
+The test itself now takes 32, 35 and 47 s, at a load of about 95 on 32 cores.
 
 A refused write keeps its flash while its view is bound, which in a loop is until the next begin returns. So a writer that is alone can be refused for room that those in the queue hold.
 They are then hopeless, start, and drop their views.
