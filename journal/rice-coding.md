@@ -50,3 +50,15 @@ A group of zeros has no quotients, so constants shrink as before. The search tak
 | AVX2, a mix of three sweeps, six runs | 4.6 to 5.0 and 7.7 to 8.1 | 3.2 to 4.5 and 3.8 to 5.0 |
 
 The first AVX2 encoder made only 2.0. Finding the widths of 16 groups before packing any, and a store that no longer waited for a load, took it to about 3. Layers of 32 values at a time, from 8, took it to 4.
+
+## In the campaign
+
+Three runs of 30 sweeps on a quiet machine without AVX-512, each beside the same build without the code ([raw](../bench/results/campaign-0.4.txt)). The host took much of the first round.
+
+| | Packed | Rice coded |
+|---|--:|--:|
+| Seconds | 66.9, 50.0, 45.2 | 70.9, 46.8, 51.3 |
+| The machine's CPU-s | 926, 842, 834 | 975, 876, 867 |
+
+**It gains no time there that these runs can show, and costs 4 to 5% more processor time.** I had expected about 4% less time. It stays for the flash and the wire that it saves on real fields.
+With AVX-512 it is cheaper, but the campaign was not timed so. K-means is now [bound by decoding](passing-blocks.md), so a faster AVX2 decoder is the next thing to try.
