@@ -78,7 +78,7 @@ Not measured by themselves: the holds that ride on the round, and leaving memory
 | Id | | |
 |---|---|---|
 | UNS1 | A rank's child read the last save in silence, unless the job was restartable. | Only a guard knew of the step, and such a child has none. The node now looks among a program's ancestors for a rank, while that user has unsaved steps there. |
-| UNS4 | `len(a)` left out unsaved appends, so a row that was numbered by it depended on where the saves fell. | Ranks tell each other once which arrays they have appended to. Such a length, or a range that depends on it, raises. A worker's appends are not told. |
+| UNS4 | `len(a)` left out unsaved appends, so a row that was numbered by it depended on where the saves fell. | Ranks tell each other once which arrays they have appended to. Such a length, or a range that depends on it, raises. A worker's appends are not told, which is UNS6. The node sees every append, so `StepNews` should carry them, and the node should refuse such a length to any process of the job. |
 | UNS2 | The documents said that `--restart-every` counts committed steps. | It counts saves, as they now say. A run that never restarts still does not say so. |
 | UNS3 | Two jobs that lock rows in another order deadlock. | Open. The ranges must stay locked, and a rank that waits is inside a step, where no save can be made. The message now says why. |
 | UNS5 | Reading a series costs a call for each unsaved step. | Open. One call for each node would take out most of it. |

@@ -356,6 +356,28 @@ def test_nothing_depends_in_silence_on_rows_that_are_not_saved(stand_ins, pool):
         job.finish()
 
 
+@pytest.mark.open_bug("UNS6", raises=AssertionError)
+def test_nor_on_rows_that_a_worker_has_appended(stand_ins, pool):
+    code = """
+        import multiprocessing
+        a = pool.create("a", 1, "i8")
+        def append(batch):
+            with pool.transaction(a.append(1), batch=batch) as (row,):
+                row[:] = 1
+        for step in team.steps(2, save_every=2):
+            try:
+                assert len(a) == step.number + 1, "a stale length"
+            except saltpan.NotRepeatable:
+                pass
+            worker = multiprocessing.get_context("fork").Process(target=append, args=[step.batch])
+            worker.start()
+            worker.join()
+            assert worker.exitcode == 0
+    """
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+
+
 @pytest.mark.open_bug("UNS3", raises=AssertionError)
 def test_two_jobs_may_update_the_same_rows_in_another_order(stand_ins, pool):
     code = """
