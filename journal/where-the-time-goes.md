@@ -99,3 +99,17 @@ Neither cores nor disks are near their limit here. In the first pair, ranks wait
 The least that the arithmetic needs is about 5 s. A round trip through these tunnels takes 2 ms at best, so I suspect that a stand-in's small windows bind it. That was not tested.
 
 The run at the site's size was not repeated. These machines took 19 core-hours.
+
+## One machine, after those changes
+
+One run of `22e7db35`, whose host took 18% of the cores in the stencil. So its times are longer than [those taken in turn](../docs/results.md#the-campaign), and only its shares and bytes compare with the first table.
+
+| | Stencil | K-means | Density scan | Sections |
+|---|--:|--:|--:|--:|
+| Half, 90%, all done, s | 44.6, 45.7, 45.7 | 10.2, 10.9, 10.9 | 0.92, 0.93, 0.93 | 0.41, 0.45, 0.45 |
+| Ranks up to 90%: running; waiting for a core | 10%; 8% | 33%; 16% | 9%; 8% | 3%; 2% |
+| … for a page; in calls; for other ranks | 73%; 5%; 4% | 42%; 0%; 9% | 51%; 30%; 2% | 0%; 80%; 14% |
+| An end call or a meeting: median; slowest 1%, ms | 43; 396 | 38; 102 | | |
+
+It took 57.1 s, against a limit of about 17: the earlier bare disk's 16.3 s scaled to the 63 GB written and 19 read, and 2.4 s of arithmetic. There is still no tail, and the disk is still busy 92% of the stencil.
+The pagers' share of the cores fell from 11% to 8%, and the nodes' stayed at 31%. **So the picture has hardly changed.** What is left is in [the write path's entry](write-path.md).
