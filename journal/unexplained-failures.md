@@ -79,3 +79,9 @@ Lowering the want at once would also have done, at the cost of two messages for 
 The node keeps stores in the order sent, and a change of holders does not end a series, so some pager probably sent its blocks out of order. No value was seen to be wrong.
 
 It did not recur in 97 runs: plain, on three cores, with nodes or programs frozen for up to 0.6 s, with the governor at idle priority, on nodes of 100 to 160 MiB, with blocks filled backwards, or with a large allocation halfway. The test is unchanged.
+
+## A planted bug that was caught under another name
+
+`test_a_planted_bug_is_caught[ZerosForLost]` failed once, in one of three whole runs. The checker did report two wrong reads, but as "Saved or Visible", and the test wants "Loud". Neither read had a stamp that its tile should not have.
+A record kept only the set of a read's stamps, so zeros showed only in a tile that should have none, and the field starts with unwritten cells. A record now also counts its zeros, and more of them than the model has are "Loud".
+The test is unchanged, and the same reads are violations as before. That run's record was not kept, so that its two reads held zeros is inferred.

@@ -518,3 +518,13 @@ def test_a_look_at_a_ledger_shows_its_last_whole_change(happened, seen, found):
         {"e": "start"} if happened is None else {"e": "changed", "of": 0, "happened": happened},
         {"e": "ledger", "of": 0, "state": states[seen], "called": 49},
     )
+
+
+@pytest.mark.parametrize(("zeroed_rows", "broken"), [(0, set()), (1, {"Loud"}), (2, {"Loud"})])
+def test_zeros_for_written_cells_are_told_from_those_of_unwritten_ones(zeroed_rows, broken):
+    record = Record()
+    written, both = Tile("field", range(2), range(10)), Tile("field", range(4), range(10))
+    values = stamps.stored(record.write(written, at=1, made=2), both)
+    values[2 - zeroed_rows :] = 0
+    record.read((both, values), at=2)
+    assert record.broken() == broken

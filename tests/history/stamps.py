@@ -79,6 +79,7 @@ class Summary:
 
     def __init__(self) -> None:
         self._checksum = 0
+        self._zeros = 0
         self._writers: set[int] | None = set()
         self._first_rows: dict[int, int] = {}
 
@@ -86,6 +87,7 @@ class Summary:
         """Takes the next chunk."""
         stamps = _scaled(values, tile, inverse=True).reshape(-1)
         self._checksum = zlib.crc32(stamps, self._checksum)
+        self._zeros += stamps.size - int(np.count_nonzero(stamps))
         starts = np.flatnonzero(np.append(True, stamps[1:] != stamps[:-1]))
         writers, firsts = np.unique(stamps[starts], return_index=True)
         if self._writers is not None:
@@ -99,5 +101,5 @@ class Summary:
     def fields(self, *, places: bool) -> dict:
         """`writers` is null if they are many. `places` gives the first row of each append."""
         writers = None if self._writers is None else sorted(self._writers)
-        fields = {"checksum": self._checksum, "writers": writers}
+        fields = {"checksum": self._checksum, "writers": writers, "zeros": self._zeros}
         return fields | ({"places": list(self._first_rows.items())} if places else {})

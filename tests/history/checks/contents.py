@@ -48,6 +48,9 @@ class _Model:
     def writers(self, tile: Tile) -> set[int]:
         return set(np.unique(self._stamps[tile.array][tile.index]).tolist())
 
+    def zeros(self, tile: Tile) -> int:
+        return int((self._stamps[tile.array][tile.index] == 0).sum())
+
     def mismatches(self, reader: Transaction, extra: Iterable[Transaction] = ()) -> list[Sight]:
         """The reads that would be wrong, if `extra` had taken effect too."""
         undo, log_rows = [], self.log_rows
@@ -186,6 +189,10 @@ class _Replay:
         sight = sights[0]
         expected, seen = self._model.writers(sight.tile), set(sight.writers or ())
         promise, found = "Saved or Visible", []
+        # Where some zeros are right, only their number shows that there are others.
+        more_zeros = sight.zeros - self._model.zeros(sight.tile)
+        if more_zeros > 0 and 0 not in seen - expected:
+            promise, found = "Loud", [f"{more_zeros} more zeros"]
         for stamp in sorted(seen - expected - {reader.stamp})[:3]:
             writer = self._by_stamp.get(stamp)
             if writer is None:

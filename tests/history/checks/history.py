@@ -27,6 +27,7 @@ class Sight(NamedTuple):
     own: bool
     checksum: int
     writers: list[int] | None
+    zeros: int
 
 
 class Answer(NamedTuple):
@@ -199,7 +200,7 @@ class History:
                 self.reads[txn, txn.called] = time
         elif kind == "saw":
             tile = Tile.decode(event["tile"])
-            sight = Sight(tile, event["own"], event["checksum"], event["writers"])
+            sight = Sight(tile, event["own"], event["checksum"], event["writers"], event["zeros"])
             sights = txn.locked_sights if event.get("locked") else txn.sights
             if sight not in sights:  # A later pass that saw the same needs no second look.
                 sights.append(sight)
