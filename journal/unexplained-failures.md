@@ -84,4 +84,5 @@ It did not recur in 97 runs: plain, on three cores, with nodes or programs froze
 
 `test_a_planted_bug_is_caught[ZerosForLost]` failed once, in one of three whole runs. The checker did report two wrong reads, but as "Saved or Visible", and the test wants "Loud". Neither read had a stamp that its tile should not have.
 A record kept only the set of a read's stamps, so zeros showed only in a tile that should have none, and the field starts with unwritten cells. A record now also counts its zeros, and more of them than the model has are "Loud".
-The test is unchanged, and the same reads are violations as before. That run's record was not kept, so that its two reads held zeros is inferred.
+The test is unchanged, and the same reads are violations as before. A doctored record gives the same report with the old checker. That run's record was not kept, so that its two reads held zeros is inferred: a missed commit could look the same.
+An independent checker (a model) noted that a reader's own writes, its batch's parts and commits of unknown version can clear cells too. The count is not used beside those, or if the read has a foreign stamp.

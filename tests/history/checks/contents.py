@@ -191,7 +191,8 @@ class _Replay:
         promise, found = "Saved or Visible", []
         # Where some zeros are right, only their number shows that there are others.
         more_zeros = sight.zeros - self._model.zeros(sight.tile)
-        if more_zeros > 0 and 0 not in seen - expected:
+        may_clear = sight.own or reader.parts or any(_touches(f, sight) for f in self._floating)
+        if more_zeros > 0 and seen <= expected and not may_clear:
             promise, found = "Loud", [f"{more_zeros} more zeros"]
         for stamp in sorted(seen - expected - {reader.stamp})[:3]:
             writer = self._by_stamp.get(stamp)
