@@ -54,6 +54,10 @@ impl Folder {
         Self { name, root }
     }
 
+    pub fn root(&self) -> &Path {
+        &self.root
+    }
+
     /// Whether a path starts as the operator wrote this folder's. It does not block.
     pub fn seems_to_have(&self, path: &Path) -> bool {
         path.starts_with(&self.root)
@@ -118,7 +122,12 @@ impl Folder {
         let root = rustix::fs::open(&self.root, FOLDER, Mode::empty());
         let root = root.map_err(|it| unavailable(&format!("its folder cannot be opened: {it}")))?;
         let is_same_root = || stat(&root, "").is_ok_and(|it| it.stx_ino == file.archive_inode);
+        let is_archived = matches!(file.fingerprint, Fingerprint::Checksum { .. });
         read_under(&root, file, bytes).map_err(|why| match why {
+            Refusal::Changed if is_archived => SourceFault::altered(&path),
+            Refusal::System(Errno::NOENT) if is_archived && is_same_root() => SourceFault::Lost(
+                format!("{path:?}, which the pool archived, is gone; restore it from a backup of the archive"),
+            ),
             Refusal::Changed | Refusal::Denied => SourceFault::Changed(format!(
                 "{path:?} has changed since it was imported in place; import it again"
             )),
@@ -202,7 +211,11 @@ fn check_unchanged(now: &Statx, file: &SourceFile) -> Result<(), Refusal> {
     let (mtime_ns, ctime_ns) = (ns(now.stx_mtime), ns(now.stx_ctime));
     let found = Fingerprint::Stat { inode: now.stx_ino, size: now.stx_size, mtime_ns, ctime_ns };
     let is_plain = FileType::from_raw_mode(now.stx_mode.into()) == FileType::RegularFile;
-    if is_plain && found == file.fingerprint { Ok(()) } else { Err(Refusal::Changed) }
+    let is_same = match file.fingerprint {
+        Fingerprint::Checksum { size, .. } => size == now.stx_size,
+        _ => found == file.fingerprint,
+    };
+    if is_plain && is_same { Ok(()) } else { Err(Refusal::Changed) }
 }
 
 /// Asks a network file system's server, and not its client's cache.

@@ -2,7 +2,8 @@
 //!
 //! - `folder`: reaching a file under an archive's folder without following a link.
 //! - `permission`: whether a user may read it.
-//! - `codecs`: decoding a chunk, within a known size.
+//! - `stores`: writing and deleting the pool's own stores in such a folder.
+//! - `codecs`: decoding a chunk, within a known size, and encoding one.
 //!
 //! The index of a file comes from a user, and so do its bytes. Nothing here trusts either.
 #![forbid(unsafe_code)]
@@ -10,16 +11,20 @@
 pub mod codecs;
 mod folder;
 mod permission;
+mod stores;
 
 use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use saltpan_proto::external::{SourceFault, SourceFile, StoredChunk};
+use saltpan_proto::external::{Codec, Fingerprint, SourceFault, SourceFile, StoredChunk};
 use saltpan_proto::{Error, Result, User};
+use saltpan_runtime::ArchiveRoot;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
@@ -32,6 +37,9 @@ const CALLS_AT_ONCE: usize = 32;
 const ANSWER_WITHIN: Duration = Duration::from_secs(20);
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
 const LEAST_FILES_PER_S: u64 = 100;
+/// A sync may wait for what others have written to the same file system.
+const SYNC_WITHIN_S: u64 = 100;
+const DELETE_WITHIN_S: u64 = 3600;
 
 /// The archives of one node.
 pub struct Archives(BTreeMap<String, Archive>);
@@ -51,9 +59,46 @@ impl Archives {
         Self(folders.into_iter().map(archive).collect())
     }
 
-    fn outside(&self, file: &SourceFile) -> Error {
+    fn listed(&self) -> String {
         let named = Vec::from_iter(self.0.values().map(|it| it.folder.to_string()));
-        let named = if named.is_empty() { "none".into() } else { named.join(", ") };
+        if named.is_empty() { "none".into() } else { named.join(", ") }
+    }
+
+    fn named(&self, name: &str) -> Result<&Archive> {
+        self.0.get(name).ok_or_else(|| {
+            Error::bad_value(format!(
+                "this node has no archive {name:?} (it has: {}); an operator names them in the \
+                 nodes' configuration",
+                self.listed()
+            ))
+        })
+    }
+
+    /// Runs a call about the pool's own stores.
+    async fn in_folder<T: Send + 'static>(
+        &self,
+        (name, path): (&str, &str),
+        extra_s: u64,
+        call: impl FnOnce(&Path, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (archive, owned) = (self.named(name)?, path.to_owned());
+        let done = archive.call(extra_s, move |folder| call(folder.root(), &owned)).await;
+        done.map_err(Error::unavailable)?.map_err(|error| {
+            let why = format!("{path:?}, in archive {}: {error}", archive.folder);
+            match error.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Error::no_space(why),
+                ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem => {
+                    Error::permission_denied(format!(
+                        "{why}; the user who runs the nodes must be able to write there"
+                    ))
+                }
+                _ => Error::unavailable(why),
+            }
+        })
+    }
+
+    fn outside(&self, file: &SourceFile) -> Error {
+        let named = self.listed();
         Error::bad_value(format!(
             "{:?} lies under no archive that this node can reach (it has: {named}); import it \
              without `--in-place`, or ask an operator to name its folder as one",
@@ -115,15 +160,51 @@ impl saltpan_runtime::Archives for Archives {
         };
         let (path, start) = (archive.folder.path_of(&file), bytes.start);
         let extra_s = (bytes.end - bytes.start) / LEAST_BYTES_PER_S;
+        let is_archived = matches!(file.fingerprint, Fingerprint::Checksum { .. });
         let stored = archive.call(extra_s, move |folder| folder.read(&file, bytes)).await;
         let stored =
             stored.map_err(|why| SourceFault::Unavailable(format!("{path:?}: {why}")))??;
         let decode = move || codecs::decode(stored, &codecs, decoded_bytes as usize);
         match spawn_blocking(decode).await.unwrap_or(Err("its decoder gave up")) {
             Ok(decoded) => Ok(decoded.into()),
+            Err(_) if is_archived => Err(SourceFault::altered(&path)),
             Err(why) => Err(SourceFault::Lost(format!(
                 "the chunk at byte {start} of {path:?} cannot be decoded: {why}"
             ))),
         }
+    }
+
+    fn names(&self) -> Vec<String> {
+        self.0.keys().cloned().collect()
+    }
+
+    async fn prepare(&self, _: &User, archive: &str) -> Result<ArchiveRoot> {
+        self.in_folder((archive, "."), 0, |root, _| {
+            Ok(ArchiveRoot {
+                url: root.display().to_string(),
+                archive_inode: root.metadata()?.ino(),
+            })
+        })
+        .await
+    }
+
+    async fn encode(&self, values: Bytes, item_bytes: u64) -> Result<(Bytes, Vec<Codec>)> {
+        let encoded = spawn_blocking(move || codecs::encode(&values, item_bytes as usize)).await;
+        let (stored, codecs) = encoded.map_err(|_| Error::unavailable("the encoder gave up"))?;
+        Ok((stored.into(), codecs))
+    }
+
+    async fn put(&self, archive: &str, path: &str, bytes: Bytes) -> Result<()> {
+        let extra_s = SYNC_WITHIN_S + bytes.len() as u64 / LEAST_BYTES_PER_S;
+        self.in_folder((archive, path), extra_s, move |root, path| stores::put(root, path, &bytes))
+            .await
+    }
+
+    async fn list(&self, archive: &str, folder: &str) -> Result<Vec<String>> {
+        self.in_folder((archive, folder), 0, stores::list).await
+    }
+
+    async fn delete(&self, archive: &str, folder: &str) -> Result<()> {
+        self.in_folder((archive, folder), DELETE_WITHIN_S, stores::delete).await
     }
 }

@@ -77,3 +77,18 @@ proptest! {
         prop_assert!(decode(bytes, &codecs, len).ok().is_none_or(|it| it.len() == len));
     }
 }
+
+proptest! {
+    #[test]
+    fn what_is_encoded_decodes(
+        pattern in proptest::collection::vec(any::<u8>(), 1..3000),
+        item_bytes in prop_oneof![1..20usize, 250..260usize],
+        count in prop_oneof![1..100usize, 30_000..40_000usize],
+    ) {
+        let len = (item_bytes * count).min(600_000 / item_bytes * item_bytes);
+        let values = Vec::from_iter(pattern.into_iter().cycle().take(len));
+        let (stored, codecs) = saltpan_archive::codecs::encode(&values, item_bytes);
+        prop_assert!(stored.len() <= len + 20);
+        prop_assert!(decode(stored, &codecs, len) == Ok(values));
+    }
+}

@@ -3,12 +3,13 @@
 //! Such an extent is an ordinary one in another encoding. Its stored bytes, which are protected,
 //! repaired and collected like any others, are a [`ChunkTable`]. To decode it is to read the files.
 
+use std::fmt;
 use std::ops::{Add, Range};
 
 use serde::{Deserialize, Serialize};
 
 use crate::array::MAX_AXES;
-use crate::{Error, Reason, Result};
+use crate::{Error, PoolId, Reason, Result};
 
 /// The most bytes that one table stands for.
 pub const MAX_TABLE_SPAN_BYTES: u64 = 1 << 31;
@@ -18,6 +19,7 @@ pub const MAX_TABLE_CHUNKS: usize = 16_384;
 pub const MAX_TABLE_BYTES: u64 = 2 << 20;
 /// The most bytes in a [`Sample`].
 pub const MAX_SAMPLE_BYTES: usize = 64 << 10;
+const PRIVATE_PREFIX: &str = ".saltpan-";
 const MAX_CODECS: usize = 8;
 const MAX_PATH_BYTES: usize = 4096;
 
@@ -32,6 +34,31 @@ pub fn most_chunk_bytes(memory_bytes: u64) -> u64 {
 pub enum Fingerprint {
     /// That of a file in a folder. The device is left out, since it differs between machines.
     Stat { inode: u64, size: u64, mtime_ns: i64, ctime_ns: i64 },
+    /// That of a chunk which the pool has archived: the size of its file, and the XXH3-128 of its decoded
+    /// bytes. It may be the only copy, so it outlasts a `chmod` or a move to another disk.
+    Checksum { size: u64, xxh3: [u64; 2] },
+}
+
+impl Fingerprint {
+    /// The file's size.
+    pub fn size(&self) -> u64 {
+        let (Self::Stat { size, .. } | Self::Checksum { size, .. }) = *self;
+        size
+    }
+}
+
+/// The folder, at the top of an archive, that has a pool's stores. Only its nodes may enter it.
+pub fn private_folder(pool: PoolId) -> String {
+    format!("{PRIVATE_PREFIX}{pool}")
+}
+
+/// Whether a path leads through the [private folder](private_folder) of any pool.
+pub fn is_private(path: &str) -> bool {
+    // A file system may ignore case.
+    path.to_ascii_lowercase().split('/').any(|part| {
+        let id = part.strip_prefix(PRIVATE_PREFIX);
+        id.is_some_and(|id| id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit()))
+    })
 }
 
 /// A file as it was when it was indexed.
@@ -185,6 +212,14 @@ pub enum SourceFault {
 }
 
 impl SourceFault {
+    /// That of an archived chunk whose `file` no longer has the bytes that the pool wrote.
+    pub fn altered(file: &impl fmt::Debug) -> Self {
+        Self::Changed(format!(
+            "{file:?} does not have the bytes that the pool archived; restore it from a backup of \
+             the archive"
+        ))
+    }
+
     /// The error for a reader of these `bytes` of an array.
     pub fn of_array(self, array: String, bytes: Range<u64>) -> Error {
         let (Self::Changed(why) | Self::Lost(why) | Self::Unavailable(why)) = &self;
@@ -259,11 +294,10 @@ impl ChunkTable {
                     let found =
                         self.files.get(file as usize).zip(self.formats.get(format as usize));
                     found.is_some_and(|(file, format)| {
-                        let Fingerprint::Stat { size, .. } = file.fingerprint;
                         let mut in_chunk = chunk.spans.iter().zip(&format.shape);
                         // Noise grows a little when it is compressed.
                         len <= most_chunk_bytes + most_chunk_bytes / 8
-                            && ends_by(offset, len, size)
+                            && ends_by(offset, len, file.fingerprint.size())
                             && in_chunk.all(|(&Span(_, len, skip), &end)| ends_by(skip, len, end))
                     })
                 }

@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use saltpan_proto::external::{SourceFault, SourceFile, StoredChunk};
+use saltpan_proto::external::{Codec, SourceFault, SourceFile, StoredChunk};
 use saltpan_proto::{Result, User};
 
 /// The archives that the operator has named. Every call ends in bounded time, even if an archive hangs.
@@ -13,5 +13,35 @@ pub trait Archives: Send + Sync + 'static {
     async fn admit(&self, user: &User, files: Vec<SourceFile>) -> Result<Vec<SourceFile>>;
 
     /// A chunk's decoded bytes, if its file had the fingerprint both before and after they were read.
+    /// Of a `Fingerprint::Checksum` only the size is compared; the caller checks the sum.
     async fn read(&self, chunk: &StoredChunk) -> Result<Bytes, SourceFault>;
+
+    /// The name of each archive.
+    fn names(&self) -> Vec<String>;
+
+    /// Checks that `user` may send arrays to an archive.
+    async fn prepare(&self, user: &User, archive: &str) -> Result<ArchiveRoot>;
+
+    /// A chunk as it is to be stored, and the codecs that decode it: Zarr's `blosc`, with LZ4 and a byte
+    /// shuffle, and then `crc32c`.
+    async fn encode(&self, values: Bytes, item_bytes: u64) -> Result<(Bytes, Vec<Codec>)>;
+
+    /// Writes a file under a new name, and returns once it is durable. This and the next two take paths
+    /// from the archive's top, whose first part is the pool's private folder.
+    async fn put(&self, archive: &str, path: &str, bytes: Bytes) -> Result<()>;
+
+    /// The names that are directly in a folder; none if there is no such folder.
+    async fn list(&self, archive: &str, folder: &str) -> Result<Vec<String>>;
+
+    /// Deletes a folder and all that is in it. After a failure, the next call has less to do.
+    async fn delete(&self, archive: &str, folder: &str) -> Result<()>;
+}
+
+/// An archive that is about to be written to.
+#[derive(Clone, Debug)]
+pub struct ArchiveRoot {
+    /// Its path or URL, for people.
+    pub url: String,
+    /// As in a [`SourceFile`].
+    pub archive_inode: u64,
 }

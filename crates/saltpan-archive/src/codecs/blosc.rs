@@ -12,6 +12,9 @@ const VERBATIM: u8 = 0x02;
 const BIT_SHUFFLE: u8 = 0x04;
 const DELTA: u8 = 0x08;
 const NOT_SPLIT: u8 = 0x10;
+const LZ4: u8 = 1;
+/// Of the frames that are made here.
+const BLOCK_BYTES: usize = 256 << 10;
 const MOST_STREAMS: usize = 16;
 const LEAST_STREAM_BYTES: usize = 128;
 /// In BloscLZ a match from further back has two more bytes of distance.
@@ -32,7 +35,7 @@ pub(super) fn decode(frame: &[u8], out: &mut [u8]) -> Result<(), Problem> {
     }
     let decompress: Decompress = match flags >> 5 {
         0 => |from, out| blosclz(from, out).ok_or(DAMAGED),
-        1 => lz4,
+        LZ4 => lz4,
         3 => zlib,
         4 => zstd,
         _ => return Err("its compressor is none of blosclz, lz4, zlib and zstd"),
@@ -63,6 +66,36 @@ pub(super) fn decode(frame: &[u8], out: &mut [u8]) -> Result<(), Problem> {
         }
     }
     Ok(())
+}
+
+/// A frame of shuffled blocks in LZ4. The `values` are not empty, and under 2 GiB.
+pub(super) fn encode(values: &[u8], item_bytes: usize) -> Vec<u8> {
+    let item_bytes = if item_bytes <= u8::MAX.into() { item_bytes } else { 1 };
+    let block_bytes = (BLOCK_BYTES / item_bytes * item_bytes).min(values.len());
+    let word = |number: usize| (number as u32).to_le_bytes();
+    let mut frame = Vec::with_capacity(HEADER_BYTES + values.len() + values.len() / 1024 + 16);
+    frame.extend([VERSION, 1, LZ4 << 5 | NOT_SPLIT | BYTE_SHUFFLE, item_bytes as u8]);
+    frame.extend([word(values.len()), word(block_bytes), word(0)].concat());
+    frame.resize(HEADER_BYTES + 4 * values.len().div_ceil(block_bytes), 0);
+    let mut planes = vec![0; block_bytes];
+    for (number, block) in values.chunks(block_bytes).enumerate() {
+        let (planes, start) = (&mut planes[..block.len()], word(frame.len()));
+        frame[HEADER_BYTES + 4 * number..][..4].copy_from_slice(&start);
+        shuffle::split_bytes(block, item_bytes, planes);
+        let compressed = lz4_flex::block::compress(planes);
+        let stream = if compressed.len() < planes.len() { &compressed } else { &*planes };
+        frame.extend(word(stream.len()));
+        frame.extend_from_slice(stream);
+    }
+    // Blosc's own library refuses a frame that is longer than this.
+    if frame.len() > HEADER_BYTES + values.len() {
+        frame.truncate(HEADER_BYTES);
+        frame[2] |= VERBATIM;
+        frame.extend_from_slice(values);
+    }
+    let len = word(frame.len());
+    frame[12..HEADER_BYTES].copy_from_slice(&len);
+    frame
 }
 
 fn number_at(frame: &[u8], at: usize) -> Result<usize, Problem> {

@@ -1,4 +1,4 @@
-//! Decoding a chunk. Any bytes are safe to give, and no step makes more than the chunk's known size.
+//! Decoding and encoding a chunk. Any bytes are safe to decode, and no step makes more than the chunk's known size.
 
 mod blosc;
 mod shuffle;
@@ -48,6 +48,13 @@ pub fn decode(
         }
     }
     if bytes.len() == decoded_bytes { Ok(bytes) } else { Err("it has another size than its shape") }
+}
+
+/// A chunk as the pool archives it, and the codecs that decode that.
+pub fn encode(values: &[u8], item_bytes: usize) -> (Vec<u8>, Vec<Codec>) {
+    let mut stored = blosc::encode(values, item_bytes);
+    stored.extend(crc32c::crc32c(&stored).to_le_bytes());
+    (stored, vec![Codec::Crc32c, Codec::Blosc])
 }
 
 /// Reads a stream that must be just as long as `out`. Its checksum is checked at its end.

@@ -17,6 +17,15 @@ pub(super) fn join_bytes(planes: &[u8], size: usize, out: &mut [u8]) {
     }
 }
 
+/// The byte shuffle itself.
+pub(super) fn split_bytes(elements: &[u8], size: usize, out: &mut [u8]) {
+    let count = elements.len() / size;
+    out[count * size..].copy_from_slice(&elements[count * size..]);
+    for (byte, plane) in out[..count * size].chunks_mut(count.max(1)).enumerate() {
+        plane.iter_mut().zip(elements.chunks_exact(size)).for_each(|(to, it)| *to = it[byte]);
+    }
+}
+
 /// With a size that the compiler knows, this is done in vectors.
 fn interleave<const SIZE: usize>(planes: &[u8], out: &mut [u8]) {
     let elements = out.as_chunks_mut::<SIZE>().0;

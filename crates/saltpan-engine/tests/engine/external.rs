@@ -14,15 +14,15 @@ use parking_lot::Mutex;
 use saltpan_engine::{BeginRequest, Engine, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::external::{
-    Chunk, ChunkFormat, ChunkTable, Content, Fingerprint, SourceFault, SourceFile, Span,
+    Chunk, ChunkFormat, ChunkTable, Codec, Content, Fingerprint, SourceFault, SourceFile, Span,
     StoredChunk,
 };
 use saltpan_proto::{
     ArraySpec, Axis, CatalogChange, Declared, ErrorKind, Index, Intent, Outcome, Reason, Result,
     User,
 };
-use saltpan_runtime::Archives;
 use saltpan_runtime::fake::{SeededRng, World};
+use saltpan_runtime::{ArchiveRoot, Archives};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -53,7 +53,7 @@ impl Archives for Archive {
     }
 
     async fn read(&self, chunk: &StoredChunk) -> Result<Bytes, SourceFault> {
-        let Fingerprint::Stat { inode, .. } = chunk.file.fingerprint;
+        let Fingerprint::Stat { inode, .. } = chunk.file.fingerprint else { unreachable!() };
         sleep(Duration::from_millis(inode % 50)).await;
         if *self.is_down.lock() {
             Err(SourceFault::Unavailable(chunk.file.path.clone()))
@@ -62,6 +62,30 @@ impl Archives for Archive {
         } else {
             Ok(chunk.bytes.clone().map(|offset| byte_of(inode, offset)).collect())
         }
+    }
+
+    fn names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    async fn prepare(&self, _: &User, _: &str) -> Result<ArchiveRoot> {
+        unreachable!()
+    }
+
+    async fn encode(&self, _: Bytes, _: u64) -> Result<(Bytes, Vec<Codec>)> {
+        unreachable!()
+    }
+
+    async fn put(&self, _: &str, _: &str, _: Bytes) -> Result<()> {
+        unreachable!()
+    }
+
+    async fn list(&self, _: &str, _: &str) -> Result<Vec<String>> {
+        unreachable!()
+    }
+
+    async fn delete(&self, _: &str, _: &str) -> Result<()> {
+        unreachable!()
     }
 }
 
