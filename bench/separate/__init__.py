@@ -1,0 +1,1 @@
+"""Benchmarks of a pool on separate machines. Start the same command on each of them."""
