@@ -13,8 +13,8 @@ WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) * 3 / 4)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
 # With few cores the builds and suites take turns.
 AT_ONCE := -j$(shell [ $(CORES) -ge 16 ] || echo 1)
-DEBIAN_PACKAGES := cdo fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables pkg-config ferret-datasets prometheus shellcheck slurm-client slurmctld slurmd systemd tmux
-SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/run-rust-test .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc
+DEBIAN_PACKAGES := cdo dpkg-dev fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables pkg-config ferret-datasets prometheus rpm shellcheck slurm-client slurmctld slurmd systemd tmux
+SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/run-rust-test .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc deploy/package/build deploy/package/postinst deploy/package/prerm
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
 QUICK_RUST_TESTS := array budget cache directory eviction fake frames schema selection series store tile
@@ -31,7 +31,7 @@ TOOLS := CARGO_TARGET_DIR=$(abspath target/tools)
 PLANTED := SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan)
 
 .PHONY: check check-rust check-python lint lint-rust lint-python lint-deploy format demo docs packages
-.PHONY: build-wheel build-rust-tests build-planted build-last-release build-guest build-tools install install-lowest wheel
+.PHONY: build-wheel build-rust-tests build-planted build-last-release build-guest build-tools install install-lowest wheel deb-and-rpm
 .PHONY: test test-rust test-python queue costs test-lowest test-hostile test-mpi test-planted test-rare
 
 check:
@@ -183,6 +183,11 @@ $(VENV)/site/locked: docs/site/requirements.txt | $(VENV)
 # dist/saltpan-*-manylinux_2_28_*.whl, which runs on RHEL 8 and anything newer.
 wheel:
 	deploy/wheel/build
+
+# dist/saltpan_*.deb and dist/saltpan-*.rpm, from that wheel.
+deb-and-rpm: wheel
+	.ci/install-packages dpkg-dev rpm
+	deploy/package/build target/wheel/trial dist
 
 packages:
 	.ci/install-packages $(DEBIAN_PACKAGES)

@@ -217,6 +217,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [bottlenecks](bottlenecks.md) | What held the campaign back, and in which order did it fall? |
 | [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
 | [separate-machines-0.3](separate-machines-0.3.md) | Does a sweep fill the wire, and do 32,768 ranks on 512 nodes commit within 2 s? |
+| [separate-machines-0.4](separate-machines-0.4.md) | Power cuts on format 10, and the site's ranks, lookups and storm on 512 nodes |
+| [packages](packages.md) | How are the `.deb` and the `.rpm` built? |
 | [yardsticks](yardsticks.md) | How were the peers made as fast as they can be, and how far are they and the hardware's limit from 0.2? |
 | [scale-model](scale-model.md) | How does a job of 1,000 ranks and a million stripes run on one machine? |
 

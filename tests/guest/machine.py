@@ -23,14 +23,14 @@ KERNEL_OPTIONS = "root=/dev/vda rw console=ttyS0 quiet panic=-1 mitigations=off 
 KERNEL_OPTIONS += " tsc=reliable clocksource=tsc cryptomgr.notests"
 
 
-def run(scenario: str, files: dict[str, str]) -> str:
+def run(scenario: str, files: dict[str, bytes]) -> str:
     """Boots afresh, runs a script of this folder in /opt beside `files`, and gives its output."""
     with tempfile.TemporaryDirectory(prefix="guest-", dir="/var/tmp") as name:
         folder = Path(name)
         _install(opt := folder / "opt")
         shutil.copy(HERE / scenario, opt / "scenario")
-        for file, text in files.items():
-            (opt / file).write_text(text)
+        for file, content in files.items():
+            (opt / file).write_bytes(content)
         subprocess.run(["chmod", "-R", "a+rX", opt], check=True)
         make_disk = ["/sbin/mke2fs", "-q", "-t", "ext4", "-d", opt, "opt.img", "1G"]
         subprocess.run(make_disk, cwd=folder, check=True, stdout=subprocess.DEVNULL)

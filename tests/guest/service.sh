@@ -2,14 +2,10 @@
 # The runbook's installation on one machine, and then a job of alice's under Slurm.
 . ./common.sh
 
-install env/bin/saltpan /usr/local/bin/
-useradd --system --no-create-home saltpan
-install -d -o saltpan -g saltpan -m 755 /etc/saltpan
-install -d -o saltpan -g saltpan -m 700 /var/lib/saltpan
+dpkg --install saltpan.deb
 sed -E 's/node[0-9]\.cluster/guest/g; s/^seeds = .*/seeds = ["guest:461"]/; s/128GiB/256MiB/' \
-    deploy/node.toml >/etc/saltpan/node.toml
-install -m 644 deploy/systemd/saltpan.service /etc/systemd/system/
-runuser -u saltpan -- saltpan init --config /etc/saltpan/node.toml
+    /usr/share/saltpan/node.toml >/etc/saltpan/node.toml
+runuser -u saltpan -- /usr/bin/saltpan init --config /etc/saltpan/node.toml
 systemctl enable --now saltpan
 eventually saltpan resume
 eventually saltpan ping
@@ -36,12 +32,13 @@ ip address add 127.0.0.2/8 dev lo
 systemctl start munge slurmctld slurmd
 is_idle() { [ "$(sinfo --noheader --format %T)" = idle ]; }
 eventually is_idle
+/usr/bin/saltpan doctor | grep "preloads /usr/lib/saltpan/"
 saltpan doctor
 
 # shellcheck disable=SC2016
 as_alice common.sh 'status=0
     sbatch --wait --nodes=1 --ntasks-per-node=1 --mem=160M --output=job.out \
-        /opt/deploy/slurm/job.sbatch python /opt/programs.py spill 160 || status=$?
+        /usr/share/saltpan/job.sbatch python /opt/programs.py spill 160 || status=$?
     cat job.out
     [ $status = 0 ]'
 python programs.py check_corner
@@ -58,3 +55,13 @@ eventually saltpan ping
 python programs.py check_corner
 systemctl stop saltpan
 [ "$(systemctl show --value --property Result saltpan)" = success ]
+
+# An upgrade leaves the node running. A removal stops it, and keeps its key and its data.
+systemctl start saltpan
+node=$(systemctl show --value --property MainPID saltpan)
+dpkg --install saltpan.deb
+[ "$(systemctl show --value --property MainPID saltpan)" = "$node" ]
+dpkg --purge saltpan
+[ ! -e "/proc/$node" ]
+[ -s /etc/saltpan/key ]
+[ -n "$(ls /var/lib/saltpan)" ]

@@ -3,6 +3,8 @@
 import os
 import platform
 import re
+import subprocess
+import sys
 
 import pytest
 
@@ -26,12 +28,15 @@ def test_an_ordinary_user_gets_capped_stand_ins_from_the_readmes_commands():
     example = re.findall(r"(?ms)^```python\n(.*?)^```", readme)[0]
     blocks = "".join(re.findall(r"(?ms)^```sh\n(.*?)^```", readme))
     commands = "".join(re.findall(r"(?m)^(?:export|saltpan) .*\n", blocks))
-    output = machine.run("stand-ins.sh", {"readme.sh": commands, "readme.py": example})
+    files = {"readme.sh": commands.encode(), "readme.py": example.encode()}
+    output = machine.run("stand-ins.sh", files)
     assert output.endswith("\npassed\n")
     assert "\n14.039" in output
     assert "does not enforce" not in output
     assert "cannot remove" not in output
 
 
-def test_the_unit_serves_a_slurm_job_that_spills_within_its_memory_limit():
-    assert machine.run("service.sh", {}).endswith("\npassed\n")
+def test_the_unit_serves_a_slurm_job_that_spills_within_its_memory_limit(tmp_path):
+    subprocess.run([machine.ROOT / "deploy/package/build", sys.prefix, tmp_path], check=True)
+    (package,) = tmp_path.glob("*.deb")
+    assert machine.run("service.sh", {"saltpan.deb": package.read_bytes()}).endswith("\npassed\n")

@@ -4,6 +4,7 @@ import re
 import shutil
 import socket
 import subprocess
+import sys
 import urllib.request
 from pathlib import Path
 
@@ -50,3 +51,19 @@ def test_the_unit_passes_systemd_analyze(tmp_path):
 def test_the_example_configuration_is_read():
     command = [COMMAND, "doctor", "--config", DEPLOY / "node.toml"]
     assert "128 GiB" in subprocess.run(command, capture_output=True, text=True).stdout
+
+
+@needs("rpmbuild")
+def test_the_rpm_installs_a_command_that_finds_its_libraries(tmp_path):
+    subprocess.run([DEPLOY / "package/build", sys.prefix, tmp_path], check=True)
+    (package,), root = tmp_path.glob("*.rpm"), tmp_path / "root"
+    # This machine's own packages are not in rpm's database, and the guest runs the scripts.
+    install = ["rpm", "--install", "--nodeps", "--noscripts", "--dbpath", tmp_path / "database"]
+    subprocess.run([*install, "--badreloc", f"--relocate=/usr={root}", package], check=True)
+    flags = subprocess.check_output([root / "bin/saltpan", "flags"], text=True)
+    assert flags.startswith(f"-I{root}/")
+    example = DEPLOY.parent / "examples/heat.c"
+    subprocess.run(["cc", example, *flags.split(), "-o", tmp_path / "heat"], check=True)
+    assert (
+        "ExecStart=/usr/bin/saltpan " in (root / "lib/systemd/system/saltpan.service").read_text()
+    )
