@@ -54,6 +54,7 @@ nav:
       - docs/archives.md
       - docs/export.md
       - docs/mount.md
+      - docs/serving.md
       - docs/mpi.md
       - docs/c-and-fortran.md
       - docs/restarts.md

@@ -18,6 +18,7 @@ use crate::locate::LocateArgs;
 use crate::mount::MountArgs;
 use crate::moving::RenumberArgs;
 use crate::run::RunArgs;
+use crate::serve::ServeArgs;
 use crate::standin::UpArgs;
 use crate::upgrade::UpgradeArgs;
 use crate::words::node_id;
@@ -133,6 +134,8 @@ pub enum Command {
         /// Where the pool is mounted
         dir: PathBuf,
     },
+    /// Serve a dataset read-only as Zarr over HTTP
+    Serve(ServeArgs),
     /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
     Import(Delegated),
     /// Fetch what was imported in place, or make it the pool's own: stage NAME [--keep]

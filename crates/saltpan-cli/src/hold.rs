@@ -61,7 +61,7 @@ pub fn run(target: &Target, args: HoldArgs) -> Result<()> {
 }
 
 /// A bare number is seconds.
-fn seconds(text: &str) -> Result<u32, &'static str> {
+pub fn seconds(text: &str) -> Result<u32, &'static str> {
     let with_units = || {
         let span = text.parse::<Span>().ok()?;
         span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?.as_secs().try_into().ok()

@@ -20,6 +20,7 @@ mod package;
 mod preload;
 mod resume;
 mod run;
+mod serve;
 mod standin;
 mod status;
 mod table;
@@ -85,6 +86,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Locate(args) => locate::run(&target, &args),
         Command::Mount(args) => mount::mount(&target, &args),
         Command::Unmount { dir } => mount::unmount(&dir),
+        Command::Serve(args) => serve::run(&target, args),
         Command::Demo(rest) => delegate::to_bench(&["demo"], &rest.args),
         Command::Bench(rest) => match rest.args.split_first() {
             Some((name, args)) if name == "site" => delegate::to_site_day(&target, args),

@@ -1,12 +1,20 @@
-//! Shows arrays as `.npy` files and groups as classic netCDF files, with no copy made ahead.
+//! Shows arrays as `.npy` files and groups as classic netCDF files or Zarr stores, with no copy made ahead.
 //!
-//! Either format is a header, and then raw values at offsets that can be computed. See journal/mount.md.
+//! Each format is metadata, and raw values at places that can be computed. See journal/mount.md and
+//! journal/serving.md.
 
+mod axes;
 mod classic;
 mod dtype;
 mod layout;
+mod members;
 mod mount;
 mod npy;
+mod paths;
+mod shared_pin;
+mod tagged;
+mod zarr;
 
 pub use classic::{ClassicFile, untagged_json};
 pub use mount::{FILESYSTEM_NAME, Mount, Watch, fail_requests};
+pub use zarr::{ZarrChunk, ZarrEntry, ZarrFormat, ZarrOptions, ZarrStore};

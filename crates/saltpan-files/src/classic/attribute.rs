@@ -1,14 +1,11 @@
 //! The catalog's attributes, which `python/saltpan/_encoding.py` writes, as netCDF's.
 
 use indexmap::IndexMap;
-use serde::Deserialize;
 use serde_json::Value;
 
 use super::types::Type;
 use crate::dtype::Dtype;
-
-/// Marks an object that stands for what JSON lacks.
-const TAG: &str = "$numpy";
+use crate::tagged::{Tagged, spell};
 
 pub(super) type Attributes = IndexMap<String, Attribute>;
 
@@ -32,20 +29,24 @@ pub(super) fn parse(text: &str) -> Option<Attributes> {
 /// are spelled as `strtod` and Fortran read them. None for any other value.
 pub fn untagged_json(json: &str) -> Option<String> {
     let value: Value = serde_json::from_str(json).ok()?;
-    let tagged = value.get(TAG)?;
-    let spell = |number: f64| match number {
-        f64::INFINITY => "Infinity".into(),
-        f64::NEG_INFINITY => "-Infinity".into(),
-        _ if number.is_nan() => "NaN".into(),
-        _ => Value::from(number).to_string(),
-    };
+    let tagged = Tagged::of(&value)?;
+    let is_row = matches!(&tagged, Tagged::Array { shape, .. } if !shape.is_empty());
     let items: Vec<String> = match Attribute::untagged(tagged)? {
         Attribute::Text(text) => vec![Value::from(String::from_utf8(text).ok()?).to_string()],
         Attribute::Integers(_, all) => all.iter().map(i128::to_string).collect(),
         Attribute::Floats(_, all) => all.into_iter().map(spell).collect(),
     };
-    let is_row = tagged[3].as_array().is_some_and(|shape| !shape.is_empty());
     Some(if is_row { format!("[{}]", items.join(", ")) } else { items.into_iter().next()? })
+}
+
+/// The big-endian bytes of the number that a `_FillValue` masks. None if no such number could equal it.
+pub(crate) fn fill_element(
+    given: &Value,
+    dtype: Dtype<'_>,
+    has_other_sign: bool,
+) -> Option<Vec<u8>> {
+    let kind = Type::of(dtype)?;
+    Some(Attribute::of(given)?.as_fill_of(kind, has_other_sign)?.encode(kind))
 }
 
 impl From<&str> for Attribute {
@@ -66,50 +67,28 @@ impl Attribute {
             Value::Array(items) => {
                 Self::joined(&items.iter().map(Self::of).collect::<Option<Vec<_>>>()?)
             }
-            _ => Self::untagged(value.get(TAG)?),
+            _ => Self::untagged(Tagged::of(value)?),
         }
     }
 
-    fn untagged(tagged: &Value) -> Option<Self> {
-        match tagged[0].as_str()? {
-            "float" => {
-                return Some(Self::Floats(Type::Double, vec![tagged[1].as_str()?.parse().ok()?]));
-            }
-            "bytes" => return hex::decode(tagged[1].as_str()?).ok().map(Self::Text),
-            _ => {}
-        }
-        let (_, dtype, item_bytes, shape, data) =
-            <(&str, &str, u64, Vec<u64>, &str)>::deserialize(tagged).ok()?;
-        let (dtype, data) = (Dtype::parse(dtype, item_bytes)?, hex::decode(data).ok()?);
-        let words = |bytes: usize| {
-            data.chunks_exact(bytes).map(move |word| {
-                let add = |sum: u64, &byte: &u8| sum << 8 | u64::from(byte);
-                if dtype.is_big_endian {
-                    word.iter().fold(0, add)
-                } else {
-                    word.iter().rfold(0, add)
-                }
-            })
+    fn untagged(tagged: Tagged<'_>) -> Option<Self> {
+        let (dtype, shape, data) = match tagged {
+            Tagged::Float(number) => return Some(Self::Floats(Type::Double, vec![number])),
+            Tagged::Bytes(bytes) => return Some(Self::Text(bytes)),
+            Tagged::Array { dtype, shape, data } => (dtype, shape, data),
         };
         if dtype.kind == 'U' && shape.is_empty() {
-            let text: String =
-                words(4).map(|it| char::from_u32(it as u32)).collect::<Option<_>>()?;
-            return Some(text.trim_end_matches('\0').into());
+            return Some(dtype.text(&data)?.as_str().into());
         }
         let kind = Type::of(dtype).filter(|_| "Sbiuf".contains(dtype.kind) && shape.len() <= 1)?;
-        let (words, spare_bits) = (words(kind.bytes()), 64 - 8 * kind.bytes());
+        let words = data.chunks_exact(kind.bytes());
         Some(match kind {
             Type::Char if shape.is_empty() => Self::Text(data.clone()),
             Type::Char => return None,
-            Type::Float => {
-                Self::Floats(kind, words.map(|it| f32::from_bits(it as u32).into()).collect())
+            Type::Float | Type::Double => {
+                Self::Floats(kind, words.map(|it| dtype.float(it)).collect())
             }
-            Type::Double => Self::Floats(kind, words.map(f64::from_bits).collect()),
-            _ if kind.is_signed_integer() => {
-                let extend = |word: u64| i128::from((word << spare_bits) as i64 >> spare_bits);
-                Self::Integers(kind, words.map(extend).collect())
-            }
-            _ => Self::Integers(kind, words.map(i128::from).collect()),
+            _ => Self::Integers(kind, words.map(|it| dtype.integer(it)).collect()),
         })
     }
 

@@ -10,8 +10,9 @@ use saltpan_proto::{ArraySpec, Error, GroupInfo, Result};
 use self::attribute::Attributes;
 pub use self::file::ClassicFile;
 use self::schema::Schema;
-pub(crate) use self::schema::{Declared, last_part};
+pub(crate) use self::schema::{Declared, FILL_VALUE, LEFT_OUT, last_part};
 use crate::layout::{Layout, Section};
+pub(crate) use attribute::fill_element;
 pub use attribute::untagged_json;
 
 const DIMENSIONS: u32 = 10;

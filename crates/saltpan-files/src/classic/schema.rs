@@ -1,18 +1,17 @@
 //! Which arrays of a group a classic file can hold, and along which dimensions.
 
-use std::collections::HashMap;
-
 use indexmap::IndexMap;
 use saltpan_proto::ArraySpec;
 use serde::Deserialize;
 
 use super::attribute::{self, Attribute, Attributes};
 use super::types::Type;
+use crate::axes::Axes;
 use crate::dtype::Dtype;
 
 /// The global attribute that names all that the file lacks.
-const LEFT_OUT: &str = "saltpan_left_out";
-const FILL_VALUE: &str = "_FillValue";
+pub(crate) const LEFT_OUT: &str = "saltpan_left_out";
+pub(crate) const FILL_VALUE: &str = "_FillValue";
 /// `NC_MAX_NAME`. Programs have buffers of this size.
 const MAX_NAME_BYTES: usize = 256;
 
@@ -53,7 +52,7 @@ pub(super) struct Variable {
 impl Schema {
     pub(super) fn of(attrs: &str, layout: &str, arrays: &[ArraySpec]) -> Self {
         let (mut variables, mut left_out) = (Vec::new(), Vec::new());
-        let mut lengths = HashMap::new();
+        let mut lengths = Axes::default();
         for (array, spec) in arrays.iter().enumerate() {
             let name = last_part(&spec.name);
             match Variable::of(array, spec, &mut lengths) {
@@ -98,29 +97,15 @@ impl Schema {
 
 impl Variable {
     /// `lengths` has the dimensions so far. The error says why the file cannot hold it.
-    fn of(
-        array: usize,
-        spec: &ArraySpec,
-        lengths: &mut HashMap<String, u64>,
-    ) -> Result<Self, String> {
-        // As in xarray's engine: the first array decides a length, and others get `time_13`.
-        let mut axis = |mut dim: String, length: u64| {
-            while *lengths.entry(dim.clone()).or_insert(length) != length {
-                dim = format!("{dim}_{length}");
-            }
-            (dim, length)
-        };
-        let unnamed = || (0..spec.shape.len()).map(|axis| format!("dim_{axis}")).collect();
-        let dims = spec.dims.clone().unwrap_or_else(unnamed).into_iter();
-        let mut axes: Vec<_> =
-            dims.zip(&spec.shape).map(|(dim, &length)| axis(dim, length)).collect();
+    fn of(array: usize, spec: &ArraySpec, lengths: &mut Axes) -> Result<Self, String> {
+        let mut axes = lengths.of(spec);
         let no_type = || format!("netCDF has no type for {}", spec.dtype);
         let dtype = Dtype::parse(&spec.dtype, spec.item_bytes).ok_or_else(no_type)?;
         let kind = Type::of(dtype).ok_or_else(no_type)?;
         let mut attributes = attribute::parse(&spec.attrs).ok_or("its attributes are not JSON")?;
         match dtype.kind {
             'S' if dtype.bytes > 1 => {
-                axes.push(axis(format!("string{}", dtype.bytes), dtype.bytes))
+                axes.push(lengths.name(format!("string{}", dtype.bytes), dtype.bytes))
             }
             'b' => drop(attributes.insert("dtype".into(), "bool".into())),
             'm' | 'M' => describe_times(dtype, &mut attributes).ok_or_else(no_type)?,

@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use saltpan_client::{ArrayId, ArraySpec, Axis, Index, Pin, PinnedTree, Result, Version};
+use saltpan_client::{ArrayId, ArraySpec, Axis, Index, Listing, PinnedTree, Result, Version};
 
-use super::members::{Lengths, Members};
-use super::names::{Names, Place};
+use super::names::{Form, Names, Place};
 use crate::layout::Layout;
+use crate::members::{Lengths, Members};
+use crate::shared_pin::SharedPin;
 use crate::{classic, npy};
 
 /// A read opens this many arrays at a time, which bounds what it takes of its user's share of the node.
@@ -26,7 +26,7 @@ pub(super) struct File {
     /// Without their attributes.
     specs: Vec<ArraySpec>,
     /// All that the file holds on its node between reads.
-    pin: Mutex<Arc<Pin>>,
+    pin: SharedPin,
     pub(super) identity: Arc<Identity>,
     pub(super) modified_s: u64,
     /// No later version has changed anything that it shows.
@@ -36,9 +36,9 @@ pub(super) struct File {
 impl File {
     /// The version that a place has now.
     pub(super) fn open(names: &Names, place: &Place) -> Result<Self> {
-        let PinnedTree { listing, changes, pin } = names
-            .pin(place, |listed| Ok(Members::of(listed, place, Lengths::Unknown)?.sorted()))?;
-        let Members { group, arrays } = Members::of(&listing, place, Lengths::Exact)?;
+        let PinnedTree { listing, changes, pin } =
+            names.pin(place, |listed| Ok(members(listed, place, Lengths::Unknown)?.sorted()))?;
+        let Members { group, arrays } = members(&listing, place, Lengths::Exact)?;
         let change_of =
             |name: &str| changes[listing.arrays.partition_point(|it| it.spec.name.as_str() < name)];
         let changes = Vec::from_iter(arrays.iter().map(|it| (it.id, change_of(&it.spec.name))));
@@ -57,7 +57,7 @@ impl File {
         Ok(Self {
             layout,
             specs,
-            pin: Mutex::new(pin.into()),
+            pin: pin.into(),
             identity: identity.into(),
             modified_s: dates.max().unwrap_or(0),
             last_change: versions.chain(group.map(|it| it.version)).max().unwrap_or_default(),
@@ -70,23 +70,19 @@ impl File {
 
     /// A version of the pool that has it.
     pub(super) fn version(&self) -> Version {
-        self.pin.lock().version()
+        self.pin.get().version()
     }
 
-    /// Takes over the pin of a file with the same identity, unless that is older. Its own version may
-    /// have been purged, or lost while the node was away.
+    /// Takes over the pin of a file with the same identity.
     pub(super) fn renew(&self, same: Self) {
-        let (mut own, other) = (self.pin.lock(), same.pin.into_inner());
-        if other.version() >= own.version() {
-            *own = other;
-        }
+        self.pin.renew(same.pin);
     }
 
     /// Those of some bytes that the file has.
     pub(super) fn read(&self, bytes: Range<u64>) -> Result<Vec<u8>> {
         let mut out = vec![0; bytes.end.min(self.len()).saturating_sub(bytes.start) as usize];
         self.layout.read_header(bytes.start, &mut out);
-        let (pin, pieces) = (self.pin(), self.layout.pieces(bytes.start, out.len()));
+        let (pin, pieces) = (self.pin.get(), self.layout.pieces(bytes.start, out.len()));
         for pieces in pieces.chunks(ARRAYS_AT_ONCE) {
             let covers = pieces.iter().map(|piece| {
                 let (index, start) = cover(&self.specs[piece.array()], piece.words());
@@ -103,15 +99,18 @@ impl File {
 
     /// Fails if any of its bytes are known to be lost, or closed to this user.
     pub(super) fn check_readable(&self) -> Result<()> {
-        let (pin, ids) = (self.pin(), &self.identity.arrays);
+        let (pin, ids) = (self.pin.get(), &self.identity.arrays);
         self.layout.sections.chunks(ARRAYS_AT_ONCE).try_for_each(|sections| {
             pin.read(sections.iter().map(|it| (ids[it.array].0, Index::default())).collect())
                 .map(drop)
         })
     }
+}
 
-    fn pin(&self) -> Arc<Pin> {
-        Arc::clone(&self.pin.lock())
+fn members<'a>(tree: &'a Listing, place: &Place, lengths: Lengths) -> Result<Members<'a>> {
+    match place.form {
+        Form::Array => Members::of_array(tree, &place.name),
+        _ => Members::of_group(tree, &place.name, lengths),
     }
 }
 

@@ -9,9 +9,9 @@ use saltpan_client::{
     SnapshotSummary,
 };
 
-use super::paths::{join, parent};
 use super::snapshot_names::SnapshotNames;
 use crate::classic::last_part;
+use crate::paths::{join, parent};
 
 const SNAPSHOTS: &str = ".snapshots";
 const SUFFIXES: [(Form, &str); 3] =

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use saltpan_client::{Error, Result, SnapshotSummary};
 
-use super::paths::join;
+use crate::paths::join;
 
 /// The snapshots, as one user's mount shows them.
 pub(super) struct SnapshotNames {

@@ -3,43 +3,37 @@
 use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 use serde_json::Value;
 
-use super::names::{Form, Place};
-use super::paths::{join, parent};
 use crate::classic::{Declared, last_part};
+use crate::paths::{join, parent};
 
 /// Whether a listing's lengths are of one version. They are once it has been pinned.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Lengths {
+pub(crate) enum Lengths {
     /// A coordinate is taken whatever its length.
     Unknown,
     Exact,
 }
 
 /// A file's arrays, in its order.
-pub(super) struct Members<'a> {
+pub(crate) struct Members<'a> {
     /// None for the file of one array.
-    pub(super) group: Option<&'a GroupInfo>,
-    pub(super) arrays: Vec<&'a ArrayInfo>,
+    pub(crate) group: Option<&'a GroupInfo>,
+    pub(crate) arrays: Vec<&'a ArrayInfo>,
 }
 
 impl<'a> Members<'a> {
-    pub(super) fn of(tree: &'a Listing, place: &Place, lengths: Lengths) -> Result<Self> {
-        let name = &place.name;
-        let gone = || Error::not_found(format!("{name:?} has been deleted"));
-        if place.form == Form::Array {
-            return Ok(Self { group: None, arrays: vec![tree.array(name).ok_or_else(gone)?] });
-        }
-        let group = tree.group(name).ok_or_else(gone)?;
+    pub(crate) fn of_array(tree: &'a Listing, name: &str) -> Result<Self> {
+        Ok(Self { group: None, arrays: vec![tree.array(name).ok_or_else(|| gone(name))?] })
+    }
+
+    pub(crate) fn of_group(tree: &'a Listing, name: &str, lengths: Lengths) -> Result<Self> {
+        let group = tree.group(name).ok_or_else(|| gone(name))?;
         let mut arrays =
             Vec::from_iter(tree.arrays.iter().filter(|it| parent(&it.spec.name) == name));
         let groups = tree.groups.iter().filter(|it| parent(&it.name) == name);
-        let mut owners =
+        let owners =
             arrays.iter().map(|it| it.access.owner).chain(groups.map(|it| it.access.owner));
-        let has_several = owners.next().is_some_and(|first| owners.any(|it| it != first));
-        if group.unsettled || (group.access.is_sticky() && has_several) {
-            let why = format!("{name:?} is a folder of several users, and so not one dataset");
-            return Err(Error::permission_denied(why));
-        }
+        check_is_dataset(group, owners)?;
         arrays.sort_by_key(|it| it.position);
         let mut members = Self { group: Some(group), arrays };
         members.inherit(tree, group, lengths);
@@ -47,7 +41,7 @@ impl<'a> Members<'a> {
     }
 
     /// The arrays, in the order of their names.
-    pub(super) fn sorted(mut self) -> Vec<ArrayInfo> {
+    pub(crate) fn sorted(mut self) -> Vec<ArrayInfo> {
         self.arrays.sort_by_key(|it| &it.spec.name);
         self.arrays.into_iter().cloned().collect()
     }
@@ -95,4 +89,21 @@ impl<'a> Members<'a> {
     fn has(&self, part: &str) -> bool {
         self.arrays.iter().any(|it| last_part(&it.spec.name) == part)
     }
+}
+
+/// Fails if the `owners` of a group's children share only a folder.
+pub(crate) fn check_is_dataset(
+    group: &GroupInfo,
+    mut owners: impl Iterator<Item = u32>,
+) -> Result<()> {
+    let mut has_several = || owners.next().is_some_and(|first| owners.any(|it| it != first));
+    if group.unsettled || (group.access.is_sticky() && has_several()) {
+        let why = format!("{:?} is a folder of several users, and so not one dataset", group.name);
+        return Err(Error::permission_denied(why));
+    }
+    Ok(())
+}
+
+fn gone(name: &str) -> Error {
+    Error::not_found(format!("{name:?} has been deleted"))
 }

@@ -1,0 +1,231 @@
+//! One version of a dataset as a Zarr store of formats 2 and 3, which the pool keeps while this lives.
+//!
+//! Zarr clients read a missing chunk as fill values. So every chunk exists, even an unwritten one, and only
+//! metadata is ever [absent](ZarrEntry::Absent).
+
+mod data_type;
+mod documents;
+mod element;
+mod grid;
+mod json;
+mod tree;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+
+use saltpan_client::{
+    ArrayId, ArrayInfo, Index, Listing, PinnedTree, Pool, Reach, Result, Version,
+};
+
+use self::documents::{Described, Documents};
+use self::grid::Grid;
+use self::json::{Fields, NotFinite};
+use self::tree::{Folder, folders};
+use crate::axes::Axes;
+use crate::classic::{LEFT_OUT, last_part};
+use crate::members::Lengths;
+use crate::paths::parent;
+use crate::shared_pin::SharedPin;
+
+/// A version of Zarr's specification.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ZarrFormat {
+    /// With `.zarray`, and keys like `temp/3.0`.
+    Two,
+    /// With `zarr.json`, and keys like `temp/c/3/0`.
+    Three,
+}
+
+/// What shape a store takes.
+#[derive(Clone, Debug)]
+pub struct ZarrOptions {
+    /// Their keys differ, so one store can have both.
+    pub formats: Vec<ZarrFormat>,
+    /// No chunk is larger. An array whose elements are is left out.
+    pub chunk_bytes: u64,
+}
+
+/// What a key stands for.
+pub enum ZarrEntry {
+    /// Metadata, as JSON.
+    Document(Arc<[u8]>),
+    /// Values, to be [read](ZarrStore::read).
+    Chunk(ZarrChunk),
+    /// A group, with its children's names.
+    Group(Vec<String>),
+    /// Metadata that the store does not have. Clients ask for that to learn what a path is.
+    Absent,
+    /// Nothing that a client of this store would ask for.
+    Unknown,
+}
+
+/// One chunk of an array.
+pub struct ZarrChunk {
+    array: ArrayId,
+    index: Index,
+    value_bytes: usize,
+    /// Its size, with the padding at an array's edge.
+    pub bytes: usize,
+}
+
+/// A group and all that is under it, or one array in a group of its own.
+pub struct ZarrStore {
+    contents: Contents,
+    /// Stores with the same documents and changes have the same bytes.
+    changes: Vec<(ArrayId, Version)>,
+    pin: SharedPin,
+}
+
+/// All by their paths.
+#[derive(Default)]
+struct Contents {
+    formats: Vec<ZarrFormat>,
+    documents: BTreeMap<String, Arc<[u8]>>,
+    arrays: HashMap<String, (ArrayId, Grid)>,
+    children: HashMap<String, Vec<String>>,
+    left_out: Vec<String>,
+    renamed: Vec<String>,
+}
+
+impl ZarrStore {
+    /// The version that a name has now.
+    pub fn open(pool: &Pool, name: &str, options: &ZarrOptions) -> Result<Self> {
+        let choose = |listed: &Listing| {
+            let folders = folders(listed, name, Lengths::Unknown)?;
+            let arrays = folders.iter().flat_map(|it| &it.arrays).map(|&(_, array)| array.clone());
+            let mut arrays = Vec::from_iter(arrays);
+            arrays.sort_by(|one, other| one.spec.name.cmp(&other.spec.name));
+            Ok(arrays)
+        };
+        let PinnedTree { listing, changes, pin } = pool.pin_tree(name, Reach::Around, choose)?;
+        let changes =
+            listing.arrays.iter().zip(changes).map(|(array, it)| (array.id, it.last_change));
+        Ok(Self {
+            contents: Contents::of(&folders(&listing, name, Lengths::Exact)?, options),
+            changes: changes.collect(),
+            pin: pin.into(),
+        })
+    }
+
+    /// A version of the pool that has it.
+    pub fn version(&self) -> Version {
+        self.pin.get().version()
+    }
+
+    /// Takes over the pin of a store that was opened since, if every key of it has the same bytes. Otherwise
+    /// it gives that back.
+    pub fn absorb(&self, newer: Self) -> Option<Self> {
+        if self.changes != newer.changes || self.contents.documents != newer.contents.documents {
+            return Some(newer);
+        }
+        self.pin.renew(newer.pin);
+        None
+    }
+
+    /// About how much memory it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        const OVERHEAD_BYTES: usize = 256;
+        let documents = self.contents.documents.iter();
+        documents.map(|(key, it)| (2 * key.len() + it.len() + OVERHEAD_BYTES) as u64).sum()
+    }
+
+    /// A sentence on each array or group that is not served as the pool has it.
+    pub fn notes(&self) -> impl Iterator<Item = String> {
+        let left_out = self.contents.left_out.iter().map(|it| format!("left out: {it}"));
+        left_out.chain(self.contents.renamed.iter().cloned())
+    }
+
+    /// It does no I/O.
+    pub fn find(&self, key: &str) -> ZarrEntry {
+        let Contents { formats, documents, arrays, children, .. } = &self.contents;
+        if let Some(document) = documents.get(key) {
+            return ZarrEntry::Document(Arc::clone(document));
+        } else if let Some(names) = children.get(key.trim_end_matches('/')) {
+            return ZarrEntry::Group(names.clone());
+        } else if documents::NAMES.contains(&last_part(key)) {
+            return ZarrEntry::Absent;
+        }
+        let chunk = key.match_indices('/').find_map(|(slash, _)| {
+            let (array, grid) = arrays.get(&key[..slash])?;
+            let (index, bytes) =
+                formats.iter().find_map(|&it| grid.range(&key[slash + 1..], it))?;
+            let (value_bytes, bytes) = (bytes as usize, grid.chunk_bytes() as usize);
+            Some(ZarrChunk { array: *array, index, value_bytes, bytes })
+        });
+        chunk.map_or(ZarrEntry::Unknown, ZarrEntry::Chunk)
+    }
+
+    /// Fills all of `out`, which has the chunk's size. The pool checks the user's rights each time.
+    pub fn read(&self, chunk: ZarrChunk, out: &mut [u8]) -> Result<()> {
+        let (values, padding) = out.split_at_mut(chunk.value_bytes);
+        padding.fill(0);
+        self.pin.get().read(vec![(chunk.array, chunk.index)])?.read_into(0, 0, values)
+    }
+}
+
+impl Contents {
+    fn of(folders: &[Folder<'_>], options: &ZarrOptions) -> Self {
+        let mut contents = Self { formats: options.formats.clone(), ..Self::default() };
+        let (mut documents, mut root) = (Documents::new(&options.formats), Fields::new());
+        for Folder { path, group, arrays } in folders {
+            contents.children.insert(path.clone(), Vec::new());
+            let stored = group.map_or("", |it| &it.attrs);
+            let attributes = json::attributes(stored, NotFinite::Bare).unwrap_or_else(|| {
+                contents.left_out.push(format!("the attributes of /{path} (they are not JSON)"));
+                Fields::new()
+            });
+            match group.filter(|_| !path.is_empty()) {
+                Some(group) => {
+                    documents.add_group(path, attributes, real_name(path, &group.name));
+                    contents.add_child(path, &group.name);
+                }
+                None => root = attributes,
+            }
+            let mut axes = Axes::default();
+            for (path, array) in arrays {
+                match describe(&mut documents, &mut axes, path, array, options.chunk_bytes) {
+                    Ok(grid) => {
+                        contents.arrays.insert(path.clone(), (array.id, grid));
+                        contents.add_child(path, &array.spec.name);
+                    }
+                    Err(why) => contents.left_out.push(format!("{path} ({why})")),
+                }
+            }
+        }
+        if !contents.left_out.is_empty() {
+            root.insert(LEFT_OUT.into(), json::text(&contents.left_out.join("; ")));
+        }
+        let documents = documents.finish(root).into_iter();
+        contents.documents = documents.map(|(key, it)| (key, it.into_bytes().into())).collect();
+        contents
+    }
+
+    fn add_child(&mut self, path: &str, name: &str) {
+        self.children.entry(parent(path).into()).or_default().push(last_part(path).into());
+        self.renamed
+            .extend(real_name(path, name).map(|_| format!("{name:?} is served as {path:?}")));
+    }
+}
+
+/// Adds an array's documents. The error says why the store cannot have it.
+fn describe(
+    documents: &mut Documents<'_>,
+    axes: &mut Axes,
+    path: &str,
+    ArrayInfo { spec, .. }: &ArrayInfo,
+    chunk_bytes: u64,
+) -> Result<Grid, &'static str> {
+    let dims = axes.of(spec).into_iter().map(|(dim, _)| dim).collect();
+    if spec.item_bytes > chunk_bytes {
+        return Err("one element is larger than a chunk");
+    }
+    let grid = Grid::new(&spec.shape, spec.item_bytes, chunk_bytes);
+    let described = Described { spec, dims, grid: &grid, real_name: real_name(path, &spec.name) };
+    documents.add_array(path, &described).ok_or("its attributes are not JSON")?;
+    Ok(grid)
+}
+
+/// The last part of a name in the pool, if the store's path ends otherwise.
+fn real_name<'a>(path: &str, name: &'a str) -> Option<&'a str> {
+    Some(last_part(name)).filter(|it| *it != last_part(path))
+}

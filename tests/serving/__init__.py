@@ -1,0 +1,1 @@
+"""`saltpan serve`: datasets as Zarr over HTTP."""
