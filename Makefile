@@ -13,7 +13,7 @@ WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) * 3 / 4)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
 # With few cores the builds and suites take turns.
 AT_ONCE := -j$(shell [ $(CORES) -ge 16 ] || echo 1)
-DEBIAN_PACKAGES := cdo dpkg-dev fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables pkg-config ferret-datasets prometheus rpm shellcheck slurm-client slurmctld slurmd systemd tmux
+DEBIAN_PACKAGES := cdo dpkg-dev fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables openssl pkg-config ferret-datasets prometheus rpm shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/run-rust-test .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc deploy/package/build deploy/package/postinst deploy/package/prerm
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
@@ -31,7 +31,7 @@ TOOLS := CARGO_TARGET_DIR=$(abspath target/tools)
 PLANTED := SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan)
 
 .PHONY: check check-rust check-python lint lint-rust lint-python lint-deploy format demo docs packages
-.PHONY: build-wheel build-rust-tests build-planted build-last-release build-guest build-tools install install-lowest wheel deb-and-rpm
+.PHONY: build-wheel build-rust-tests build-planted build-last-release build-guest build-minio build-tools install install-lowest wheel deb-and-rpm
 .PHONY: test test-rust test-python queue costs test-lowest test-hostile test-mpi test-planted test-rare
 
 check:
@@ -41,7 +41,7 @@ check:
 check-rust:
 	$(APART) cargo test --locked --workspace --no-fail-fast --lib --bins $(QUICK_RUST_TESTS:%=--test %) $(NEED_ROOT)
 
-check-python: install
+check-python: install build-minio
 	$(APART) $(BIN)/pytest -q -n $(WORKERS) --queue -m quick
 
 # BESIDE names more targets to make meanwhile. The timed tests come last, with nothing beside them.
@@ -71,6 +71,14 @@ build-guest: target/guest/built
 target/guest/built: tests/guest/build | packages
 	$< $(@D)
 
+# The S3 server that tests/s3 starts on loopback. Debian has none.
+build-minio: target/minio/bin/minio
+target/minio/bin/minio:
+	@if command -v micromamba >/dev/null; then \
+		micromamba create --quiet --yes --prefix $(abspath target/minio) --override-channels \
+			--channel conda-forge minio-server=2025.01.20.14.49.07; \
+	else echo "The tests of S3 are skipped: install micromamba, which gets them MinIO from conda-forge." >&2; fi
+
 # The C library as `make install-c` builds it, and the hostile user's program.
 build-tools: packages
 	$(APART) $(TOOLS) crates/saltpan-c/install.sh target/tools/prefix
@@ -86,7 +94,7 @@ test-rust-%: packages build-rust-tests
 		--config 'target."cfg(unix)".runner = ["$(abspath .ci/run-rust-test)"]' $(NEED_ROOT)
 
 # Through another make, so that failures show as they come while the other targets' output is held.
-test-python: packages install build-last-release build-planted build-guest build-tools
+test-python: packages install build-last-release build-planted build-guest build-minio build-tools
 	$(MAKE) --output-sync=none queue
 
 queue:

@@ -52,6 +52,7 @@ nav:
       - Python guide: docs/guide.md
       - docs/many-files.md
       - docs/archives.md
+      - docs/s3.md
       - docs/export.md
       - docs/mount.md
       - docs/serving.md

@@ -157,6 +157,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [audit-0.3](audit-0.3.md) | What did an independent search for wrong answers find before 0.3, and what did it not reach? |
 | [datasets](datasets.md) | How do netCDF, Zarr and xarray map onto arrays? |
 | [external-extents](external-extents.md) | How are netCDF and Zarr files read where they lie? |
+| [s3](s3.md) | How do nodes and commands read and write S3? |
 | [files-as-boxes](files-as-boxes.md) | How does import take tiles, files for each variable, ensembles and restarts? |
 | [joining-files](joining-files.md) | How are thousands of files loaded as one dataset, by many processes? |
 | [read-back-rule](read-back-rule.md) | What makes a join or an append right, whatever the files' encodings? |

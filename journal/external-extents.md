@@ -102,6 +102,5 @@ So 100 million chunks in 10,000 files should take under 10 MiB, and in 3 million
 
 ## What is not built, and how it fits
 
-- **S3** is another kind of archive behind `Archives`, and another variant of `Fingerprint`.
 - **`saltpan archive`** is a compaction whose output is an external extent. A node pins a version, writes chunks into a store of its own, reads them back, places a table with checksums, and
   sends the `Remap` that compaction sends, which changes only the bytes that nobody has written since. The store's life has to follow that of the series.

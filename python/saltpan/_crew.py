@@ -350,8 +350,10 @@ def _slurm_step() -> list[str | None]:
 class NoLeader(RuntimeError):
     """A helper has met no process to help."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, is_on_s3: bool = False) -> None:
+        why = f"no other has run the same command, for the same folder, within {_LEADER_WAIT_S} s"
+        why = "tasks cannot share a target on S3" if is_on_s3 else why
         super().__init__(
-            "nothing was written: this task only helps, and no other has run the same command, "
-            f"for the same folder, within {_LEADER_WAIT_S} s; pass `--no-helper` to work alone"
+            f"nothing was written: this task only helps, and {why}; pass `--no-helper` to work "
+            "alone"
         )

@@ -22,6 +22,7 @@ from typing import Any, NoReturn
 import saltpan
 from saltpan import housekeeping
 from saltpan._crew import NoLeader, is_first_task
+from saltpan._s3 import S3Path, located
 from saltpan.account import format_bytes
 
 _OF_ANY_IMPORT = ("drop", "revision", "room_check", "jobs", "progress")
@@ -72,7 +73,7 @@ def _parser() -> argparse.ArgumentParser:
         metavar="FILE",
         nargs="+",
         help="a netCDF file, a Zarr store's directory or zip, an Icechunk repository, a quoted "
-        "pattern, or @LIST with one a line",
+        "pattern, or @LIST with one a line; files, stores and patterns may be s3://BUCKET/KEY",
     )
     load.add_argument("name", metavar="NAME", help="each variable becomes the array NAME/variable")
     load.add_argument(
@@ -151,7 +152,7 @@ def _parser() -> argparse.ArgumentParser:
     save = commands.add_parser("export", description="Write the arrays under NAME, at one version.")
     save.add_argument("name", metavar="NAME", help="the array NAME/variable becomes a variable")
     save.add_argument(
-        "file", metavar="FILE", help="a Zarr store if it ends in .zarr, else netCDF-4"
+        "file", metavar="FILE", help="a Zarr store if it ends in .zarr, else netCDF-4; or s3://…"
     )
     save.add_argument("--snapshot", help="export this named snapshot, not the newest version")
     save.add_argument(
@@ -194,7 +195,7 @@ def _parser() -> argparse.ArgumentParser:
     compare.add_argument("other", metavar="B")
     backup = commands.add_parser("backup", description="Copy arrays exactly, at one version.")
     backup.add_argument("name", metavar="NAME", help="the arrays under this name; / for all")
-    backup.add_argument("dir", metavar="DIR", help="a new folder")
+    backup.add_argument("dir", metavar="DIR", help="a new folder, or s3://BUCKET/PREFIX")
     backup.add_argument("--snapshot", help="copy this named snapshot, not the newest version")
     backup.add_argument(
         "--since", metavar="DIR", help="share this earlier backup's files of unchanged arrays"
@@ -303,6 +304,8 @@ def _count(arrays: Sequence[str]) -> str:
 
 def _matching(pattern: str) -> list[str]:
     """A shell cannot pass the names of tens of thousands of files, so patterns may be quoted."""
+    if isinstance(path := located(pattern), S3Path):
+        return [*map(str, path.matching())] or [pattern]
     return [pattern] if os.path.exists(pattern) else sorted(glob.glob(pattern)) or [pattern]
 
 
@@ -349,6 +352,8 @@ def _check_is_a_name(name: str, files: list[str]) -> None:
     """If NAME is forgotten, the last file or pattern takes its place, and would be left out."""
     from saltpan.transfer import _kinds
 
+    if isinstance(located(name), S3Path):
+        raise ValueError(f"the last argument is the dataset's NAME, not {name!r}; add a name")
     if name in files or name.endswith("/") != files[-1].endswith("/"):
         return
     with contextlib.suppress(OSError):
@@ -382,7 +387,7 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     joining["by"] = parse_keys(args.by)
     if len(files) > 1 or any(joining.values()) or args.start is not None:
         options |= joining | {"start": args.start, "helper": args.helper}
-        useful = useful_processes([*map(Path, files)], Reader(args.drop), args.along)
+        useful = useful_processes([*map(located, files)], Reader(args.drop), args.along)
         with contextlib.ExitStack() as stack:
             if (count := min(args.jobs, useful)) > 1:
                 options |= {

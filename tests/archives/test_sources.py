@@ -218,7 +218,7 @@ def test_the_arrays_are_no_more_open_than_the_files(pool, folder):
 @pytest.mark.parametrize(
     ("archive", "problem"),
     [
-        ("a=s3://bucket", "on S3"),
+        ("a=s3://", "s3://bucket/prefix"),
         ("a=/data", "file:///"),
         ("a b=file:///data", "name"),
         ("a", "NAME="),

@@ -3,11 +3,13 @@
 //! - `folder`: reaching a file under an archive's folder without following a link.
 //! - `permission`: whether a user may read it.
 //! - `stores`: writing and deleting the pool's own stores in such a folder.
+//! - `bucket`: all that for a prefix on S3.
 //! - `codecs`: decoding a chunk, within a known size, and encoding one.
 //!
 //! The index of a file comes from a user, and so do its bytes. Nothing here trusts either.
 #![forbid(unsafe_code)]
 
+pub mod bucket;
 pub mod codecs;
 mod folder;
 mod permission;
@@ -15,6 +17,7 @@ mod stores;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -29,6 +32,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use self::bucket::Bucket;
 use self::folder::Folder;
 
 /// How many threads may wait for one archive. One that hangs holds no more than these.
@@ -42,7 +46,18 @@ const SYNC_WITHIN_S: u64 = 100;
 const DELETE_WITHIN_S: u64 = 3600;
 
 /// The archives of one node.
-pub struct Archives(BTreeMap<String, Archive>);
+pub struct Archives {
+    folders: BTreeMap<String, Archive>,
+    buckets: BTreeMap<String, Bucket>,
+}
+
+/// Where an archive is.
+pub enum Place {
+    /// An absolute path.
+    Folder(PathBuf),
+    /// A prefix on S3.
+    Bucket(Bucket),
+}
 
 struct Archive {
     folder: Arc<Folder>,
@@ -50,22 +65,65 @@ struct Archive {
 }
 
 impl Archives {
-    /// Each is a name and an absolute path. Nothing is opened yet, so a node starts although one is down.
-    pub fn new(folders: impl IntoIterator<Item = (String, PathBuf)>) -> Self {
-        let archive = |(name, root): (String, PathBuf)| {
-            let (folder, calls) = (Folder::new(name.clone(), root), Semaphore::new(CALLS_AT_ONCE));
-            (name, Archive { folder: folder.into(), calls: calls.into() })
+    /// Each has its name. Nothing is opened yet, so a node starts although one is down.
+    pub fn new(places: impl IntoIterator<Item = (String, Place)>) -> Self {
+        let (mut folders, mut buckets) = (BTreeMap::new(), BTreeMap::new());
+        for (name, place) in places {
+            match place {
+                Place::Folder(root) => {
+                    let (folder, calls) =
+                        (Folder::new(name.clone(), root), Semaphore::new(CALLS_AT_ONCE));
+                    folders.insert(name, Archive { folder: folder.into(), calls: calls.into() });
+                }
+                Place::Bucket(bucket) => drop(buckets.insert(name, bucket)),
+            }
+        }
+        Self { folders, buckets }
+    }
+
+    /// Where prefixes overlap, any one that the user may use will do.
+    async fn admit_objects(&self, user: &User, files: &mut [SourceFile]) -> Result<()> {
+        let mut refusals = Vec::new();
+        for bucket in self.buckets.values() {
+            refusals.extend(bucket.admit(user, files).await.err().map(|error| (bucket, error)));
+        }
+        let left = Vec::from_iter(files.iter().filter(|file| file.archive.is_empty()));
+        let is_needed = |bucket: &Bucket| left.iter().any(|it| bucket.inside(&it.path).is_some());
+        refusals.into_iter().find(|it| is_needed(it.0)).map_or(Ok(()), |it| Err(it.1))
+    }
+
+    /// A chunk as it is stored, and its file's name for messages.
+    async fn stored(
+        &self,
+        file: SourceFile,
+        bytes: Range<u64>,
+    ) -> Result<(Vec<u8>, PathBuf), SourceFault> {
+        if let Some(bucket) = self.buckets.get(&file.archive) {
+            return Ok((bucket.read(&file, bytes).await?, bucket.url_of(&file.path).into()));
+        }
+        let is_object = matches!(file.fingerprint, Fingerprint::ETag { .. });
+        let Some(archive) = self.folders.get(&file.archive).filter(|_| !is_object) else {
+            return Err(SourceFault::Unavailable(format!(
+                "{:?} lies in archive {:?}, which this node's configuration does not name{}",
+                file.path,
+                file.archive,
+                if is_object { " as a prefix on S3" } else { "" }
+            )));
         };
-        Self(folders.into_iter().map(archive).collect())
+        let path = archive.folder.path_of(&file);
+        let extra_s = (bytes.end - bytes.start) / LEAST_BYTES_PER_S;
+        let stored = archive.call(extra_s, move |folder| folder.read(&file, bytes)).await;
+        Ok((stored.map_err(|why| SourceFault::Unavailable(format!("{path:?}: {why}")))??, path))
     }
 
     fn listed(&self) -> String {
-        let named = Vec::from_iter(self.0.values().map(|it| it.folder.to_string()));
+        let folders = self.folders.values().map(|it| it.folder.to_string());
+        let named = Vec::from_iter(folders.chain(self.buckets.values().map(Bucket::to_string)));
         if named.is_empty() { "none".into() } else { named.join(", ") }
     }
 
     fn named(&self, name: &str) -> Result<&Archive> {
-        self.0.get(name).ok_or_else(|| {
+        self.folders.get(name).ok_or_else(|| {
             Error::bad_value(format!(
                 "this node has no archive {name:?} (it has: {}); an operator names them in the \
                  nodes' configuration",
@@ -101,7 +159,7 @@ impl Archives {
         let named = self.listed();
         Error::bad_value(format!(
             "{:?} lies under no archive that this node can reach (it has: {named}); import it \
-             without `--in-place`, or ask an operator to name its folder as one",
+             without `--in-place`, or ask an operator to name its folder or prefix as one",
             file.path
         ))
     }
@@ -129,8 +187,9 @@ impl saltpan_runtime::Archives for Archives {
     async fn admit(&self, user: &User, mut files: Vec<SourceFile>) -> Result<Vec<SourceFile>> {
         let (mut silence, extra_s) = (None, files.len() as u64 / LEAST_FILES_PER_S);
         files.iter_mut().for_each(|file| file.archive.clear());
+        self.admit_objects(user, &mut files).await?;
         // An archive that hangs is asked only if no other has the files.
-        let mut archives = Vec::from_iter(self.0.values());
+        let mut archives = Vec::from_iter(self.folders.values());
         let first = files.first().map_or(Path::new(""), |file| Path::new(&file.path));
         archives.sort_by_key(|it| !it.folder.seems_to_have(first));
         for archive in archives {
@@ -152,18 +211,9 @@ impl saltpan_runtime::Archives for Archives {
 
     async fn read(&self, chunk: &StoredChunk) -> Result<Bytes, SourceFault> {
         let StoredChunk { file, bytes, codecs, decoded_bytes } = chunk.clone();
-        let Some(archive) = self.0.get(&file.archive) else {
-            return Err(SourceFault::Unavailable(format!(
-                "{:?} lies in archive {:?}, which this node's configuration does not name",
-                file.path, file.archive
-            )));
-        };
-        let (path, start) = (archive.folder.path_of(&file), bytes.start);
-        let extra_s = (bytes.end - bytes.start) / LEAST_BYTES_PER_S;
         let is_archived = matches!(file.fingerprint, Fingerprint::Checksum { .. });
-        let stored = archive.call(extra_s, move |folder| folder.read(&file, bytes)).await;
-        let stored =
-            stored.map_err(|why| SourceFault::Unavailable(format!("{path:?}: {why}")))??;
+        let start = bytes.start;
+        let (stored, path) = self.stored(file, bytes).await?;
         let decode = move || codecs::decode(stored, &codecs, decoded_bytes as usize);
         match spawn_blocking(decode).await.unwrap_or(Err("its decoder gave up")) {
             Ok(decoded) => Ok(decoded.into()),
@@ -175,10 +225,13 @@ impl saltpan_runtime::Archives for Archives {
     }
 
     fn names(&self) -> Vec<String> {
-        self.0.keys().cloned().collect()
+        self.folders.keys().chain(self.buckets.keys()).cloned().collect()
     }
 
-    async fn prepare(&self, _: &User, archive: &str) -> Result<ArchiveRoot> {
+    async fn prepare(&self, user: &User, archive: &str) -> Result<ArchiveRoot> {
+        if let Some(bucket) = self.buckets.get(archive) {
+            return bucket.prepare(user).await;
+        }
         self.in_folder((archive, "."), 0, |root, _| {
             Ok(ArchiveRoot {
                 url: root.display().to_string(),
@@ -195,16 +248,25 @@ impl saltpan_runtime::Archives for Archives {
     }
 
     async fn put(&self, archive: &str, path: &str, bytes: Bytes) -> Result<()> {
+        if let Some(bucket) = self.buckets.get(archive) {
+            return bucket.put(path, bytes).await;
+        }
         let extra_s = SYNC_WITHIN_S + bytes.len() as u64 / LEAST_BYTES_PER_S;
         self.in_folder((archive, path), extra_s, move |root, path| stores::put(root, path, &bytes))
             .await
     }
 
     async fn list(&self, archive: &str, folder: &str) -> Result<Vec<String>> {
+        if let Some(bucket) = self.buckets.get(archive) {
+            return bucket.list(folder).await;
+        }
         self.in_folder((archive, folder), 0, stores::list).await
     }
 
     async fn delete(&self, archive: &str, folder: &str) -> Result<()> {
+        if let Some(bucket) = self.buckets.get(archive) {
+            return bucket.delete(folder).await;
+        }
         self.in_folder((archive, folder), DELETE_WITHIN_S, stores::delete).await
     }
 }

@@ -3,36 +3,75 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
+use saltpan_archive::Place;
+use saltpan_archive::bucket::{Allowed, Bucket, Settings};
 use serde::{Deserialize, Serialize};
 
 const MAX_NAME_BYTES: usize = 64;
 
-/// A folder that every node can see, and whose files users may import in place.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A folder that every node can see, or a prefix on S3, whose files users may import in place.
+/// All but `url` is for S3.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Archive {
-    /// `file://` and an absolute path, as it is written: nothing in it is unescaped.
+    /// `file://` and an absolute path, or `s3://BUCKET/PREFIX`. Nothing in it is unescaped.
     pub url: String,
+    /// The server, if it is not Amazon's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endpoint: Option<String>,
+    /// The default is `us-east-1`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
+    /// The absolute path of a file with the node's keys, which are kept apart since users may read
+    /// the configuration. Without one, requests are not signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials: Option<PathBuf>,
+    /// The names or numbers of those who may use it, beside operators. `*` is everyone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub users: Vec<String>,
+    /// Those of Unix groups whose members may.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub groups: Vec<String>,
 }
 
-/// The folder of each archive, by its name. Fails if one cannot be used.
-pub(crate) fn folders(archives: &BTreeMap<String, Archive>) -> Result<Vec<(String, PathBuf)>> {
-    let folder = |(name, Archive { url }): (&String, &Archive)| {
+impl Archive {
+    /// One with no other settings.
+    pub fn at(url: &str) -> Self {
+        Self { url: url.into(), ..Self::default() }
+    }
+
+    fn place(&self, name: &str) -> Result<Place> {
         let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
         ensure!(
             (1..=MAX_NAME_BYTES).contains(&name.len()) && name.chars().all(is_plain),
             "an archive's name has up to {MAX_NAME_BYTES} letters, digits, `-` and `_`, unlike {name:?}"
         );
-        match url.strip_prefix("file://") {
-            Some(path) if path.starts_with('/') => Ok((name.clone(), path.into())),
-            _ if url.starts_with("s3://") => {
-                bail!("archive {name:?} is on S3, which this release cannot read; name a folder")
-            }
-            _ => {
-                bail!("the `url` of archive {name:?} must be like file:///data/ocean, not {url:?}")
-            }
+        let Self { url, endpoint, region, credentials, users, groups } = self.clone();
+        if let Some(path) = url.strip_prefix("file://").filter(|it| it.starts_with('/')) {
+            ensure!(
+                *self == Self::at(&url),
+                "archive {name:?} is a folder, which takes only `url`; its files' modes say who may"
+            );
+            return Ok(Place::Folder(path.into()));
+        } else if !url.starts_with("s3://") {
+            bail!(
+                "the `url` of archive {name:?} must be like file:///data/ocean or s3://bucket/ocean"
+            );
         }
-    };
-    archives.iter().map(folder).collect()
+        // What is no path may be a key, so it is not repeated.
+        ensure!(
+            credentials.iter().all(|it| it.is_absolute()),
+            "the `credentials` of archive {name:?} must be the absolute path of a file with its keys"
+        );
+        let allowed = Allowed { users, groups };
+        let bucket =
+            Bucket::new(name.into(), Settings { url, endpoint, region, credentials, allowed });
+        bucket.map(Place::Bucket).map_err(|why| anyhow!("archive {name:?} {why}"))
+    }
+}
+
+/// The place of each archive, by its name. Fails if one cannot be used.
+pub(crate) fn places(archives: &BTreeMap<String, Archive>) -> Result<Vec<(String, Place)>> {
+    archives.iter().map(|(name, it)| Ok((name.clone(), it.place(name)?))).collect()
 }

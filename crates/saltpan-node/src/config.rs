@@ -104,7 +104,7 @@ pub struct Config {
     pub rebuild_hold_s: Option<u32>,
     /// The log's format. JSON by default.
     pub log: Option<LogFormat>,
-    /// The folders whose files may be imported in place, by name. Every node needs the same names.
+    /// The folders and S3 prefixes whose files may be imported in place, by name. Every node needs the same names.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub archives: BTreeMap<String, Archive>,
 }
@@ -162,7 +162,7 @@ impl Config {
     pub fn check(&self) -> Result<()> {
         self.check_addresses()?;
         self.dir.check()?;
-        archives::folders(&self.archives)?;
+        archives::places(&self.archives)?;
         self.check_amounts()
     }
 

@@ -30,20 +30,27 @@ pub fn most_chunk_bytes(memory_bytes: u64) -> u64 {
 
 /// Changes whenever a file's bytes or permissions do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "the fields are those of `stat`")]
+#[allow(missing_docs, reason = "the fields are those of `stat` and of S3")]
 pub enum Fingerprint {
     /// That of a file in a folder. The device is left out, since it differs between machines.
     Stat { inode: u64, size: u64, mtime_ns: i64, ctime_ns: i64 },
     /// That of a chunk which the pool has archived: the size of its file, and the XXH3-128 of its decoded
     /// bytes. It may be the only copy, so it outlasts a `chmod` or a move to another disk.
     Checksum { size: u64, xxh3: [u64; 2] },
+    /// That of an object on S3. The tag has no quotes.
+    ETag { etag: String, size: u64 },
 }
 
 impl Fingerprint {
     /// The file's size.
     pub fn size(&self) -> u64 {
-        let (Self::Stat { size, .. } | Self::Checksum { size, .. }) = *self;
+        let (Self::Stat { size, .. } | Self::Checksum { size, .. } | Self::ETag { size, .. }) =
+            *self;
         size
+    }
+
+    fn text_bytes(&self) -> usize {
+        if let Self::ETag { etag, .. } = self { etag.len() } else { 0 }
     }
 }
 
@@ -67,8 +74,8 @@ pub struct SourceFile {
     /// The name of its archive. A program leaves this to its node.
     #[serde(default)]
     pub archive: String,
-    /// From a program, an absolute path with no link in it. In a stored table, the rest of that
-    /// after the archive's folder.
+    /// From a program, an absolute path with no link in it, or an `s3://` URL. In a stored table, the
+    /// rest of that after the archive's folder.
     pub path: String,
     /// From before it was indexed.
     pub fingerprint: Fingerprint,
@@ -242,7 +249,8 @@ impl ChunkTable {
     /// About how much memory it takes.
     pub fn memory_bytes(&self) -> u64 {
         let each_chunk = size_of::<Chunk>() + 32 + self.shape.len() * size_of::<Span>();
-        let files = self.files.iter().map(|it| size_of::<SourceFile>() + 32 + it.path.len());
+        let text_bytes = |it: &SourceFile| it.path.len() + it.fingerprint.text_bytes();
+        let files = self.files.iter().map(|it| size_of::<SourceFile>() + 32 + text_bytes(it));
         (256 + self.chunks.len() * each_chunk + files.sum::<usize>()) as u64
     }
 
@@ -267,7 +275,11 @@ impl ChunkTable {
             || self.files.len().max(self.formats.len()) > self.chunks.len()
         {
             "it has too many entries"
-        } else if self.files.iter().any(|it| it.path.len() > MAX_PATH_BYTES) {
+        } else if self
+            .files
+            .iter()
+            .any(|it| it.path.len() + it.fingerprint.text_bytes() > MAX_PATH_BYTES)
+        {
             "a path is too long"
         } else if !self.formats.iter().all(is_format) {
             "a chunk is too large for this node, or its format is impossible"

@@ -1,11 +1,13 @@
 """Copying arrays and groups, at one version, into a new folder."""
 
+import contextlib
 import os
+from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from saltpan import _access, _crew, _native, _unfinished
+from saltpan import _access, _crew, _native, _s3, _unfinished
 from saltpan.array import Array
 from saltpan.errors import InDoubt, NotFound, RangeLost, Unavailable
 from saltpan.housekeeping import (
@@ -56,21 +58,25 @@ def back_up(
     links, once their checksums are right. Either backup can be restored or deleted without the
     other. `helper` and `jobs` are as for `saltpan.transfer.export_dataset`.
 
+    `path` may be `s3://BUCKET/PREFIX`, with neither `since` nor helpers. The manifest comes last.
+
     An array that cannot be saved, or is another user's and private, or vast and hardly written,
     does not stop the rest: the folder appears without it, and then `OSError` names it. The same
     goes for one that has been purged from the snapshot. Under a `name`, the caller's own lost bytes
     raise `RangeLost` instead. So do anyone's if all the arrays have one owner, and then no folder
     appears.
     """
-    path, name = Path(path), name.strip("/")
-    jobs, command = _crew.checked_jobs(pool, jobs), (pool.id, name, path.name, snapshot, "backup")
+    target, name = _s3.located(path), name.strip("/")
+    jobs, command = _crew.checked_jobs(pool, jobs), (pool.id, name, target.name, snapshot, "backup")
     if helper:
-        if not _crew.help_leader(path, command, jobs, partial(_crew.was_led, path, command)):
+        if isinstance(target, _s3.S3Path):
+            raise _crew.NoLeader(is_on_s3=True)
+        if not _crew.help_leader(target, command, jobs, partial(_crew.was_led, target, command)):
             raise _crew.NoLeader
         return []
-    if path.exists():
-        raise FileExistsError(f"{str(path)!r} exists; a backup goes into a new folder")
-    earlier = None if since is None else EarlierBackup(pool, Path(since), path.parent)
+    if isinstance(target, Path) and target.exists():
+        raise FileExistsError(f"{str(target)!r} exists; a backup goes into a new folder")
+    earlier = None if since is None else _earlier(pool, _s3.located(since), target)
     closed: dict[str, bool] = {}
     with (
         _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed
@@ -107,11 +113,11 @@ def back_up(
         outside = _labels.outside({**saved, **groups}, live) if live else []
         labels = _label_digests.take(pool, outside, fixed.version)
         job_names = [] if name else _job_names.take(pool)
-        with _unfinished.folder_for(path) as hidden:
+        with _publishing(target, command, fixed.version) as (hidden, prefix):
             with _crew.leading(hidden, command, jobs) as crew:
                 files, left_out, lost = _fair_backup.save_all(
                     arrays,
-                    partial(_save, fixed, crew=crew, earlier=earlier),
+                    partial(_save, fixed, crew=crew, earlier=earlier, prefix=prefix),
                     hidden,
                     manifest_bytes=_manifest.most_bytes(
                         [*saved.values(), *groups.values(), *ancestors.values()],
@@ -149,16 +155,35 @@ def back_up(
                 job_names,
             )
             _manifest.write(hidden, manifest)
-            _crew.mark(hidden, command, fixed.version)
-            for each in (*hidden.iterdir(), hidden):
-                _sync(each)
-            _sync(hidden.rename(path).parent)
     if left_out:
-        problem = f"{str(path)!r} has all but {_fair_backup.describe(left_out)}"
+        problem = f"{str(target)!r} has all but {_fair_backup.describe(left_out)}"
         if lost:
             raise RangeLost(problem, lost.array, lost.bytes.start, lost.bytes.stop)
         raise OSError(problem)
     return [*saved]
+
+
+def _earlier(pool: Pool, since: _s3.Location, target: _s3.Location) -> EarlierBackup:
+    if isinstance(since, _s3.S3Path) or isinstance(target, _s3.S3Path):
+        raise ValueError("S3 has no hard links, so backups cannot share files; leave `--since` out")
+    return EarlierBackup(pool, since, target.parent)
+
+
+@contextlib.contextmanager
+def _publishing(
+    target: _s3.Location, command: object, version: int
+) -> Iterator[tuple[Path, _s3.NewPrefix | None]]:
+    """A folder whose files appear at `target` if the block succeeds, and on S3 their prefix."""
+    if isinstance(target, _s3.S3Path):
+        with _s3.new_prefix(target) as prefix:
+            yield prefix.last, prefix
+        return
+    with _unfinished.folder_for(target) as hidden:
+        yield hidden, None
+        _crew.mark(hidden, command, version)
+        for each in (*hidden.iterdir(), hidden):
+            _sync(each)
+        _sync(hidden.rename(target).parent)
 
 
 def _live(pool: Pool, name: str) -> Live | None:
@@ -169,13 +194,19 @@ def _live(pool: Pool, name: str) -> Live | None:
 
 
 def _save(
-    fixed: Snapshot, array: Array, file: Path, crew: _crew.Crew, earlier: EarlierBackup | None
+    fixed: Snapshot,
+    array: Array,
+    file: Path,
+    crew: _crew.Crew,
+    earlier: EarlierBackup | None,
+    prefix: _s3.NewPrefix | None,
 ) -> _npy_files.Stored:
     """A version that was purged meanwhile is not worth another try."""
     try:
         if earlier and (linked := earlier.link(array, file, crew)):
             return linked
-        return replace(_npy_files.save(array, file, crew), changed=last_change(array))
+        save = partial(_npy_files.send, prefix=prefix) if prefix else _npy_files.save
+        return replace(save(array, file, crew), changed=last_change(array))
     except Unavailable as error:
         if fixed.name and array.name in fixed.pool._connection().purged_from(fixed.name):
             raise NotFound(_PURGED) from error

@@ -4,10 +4,10 @@ import os
 import warnings
 from collections.abc import Collection, Mapping
 from dataclasses import replace
-from pathlib import Path
 from typing import TypeVar
 
 from saltpan import _access
+from saltpan._s3 import Location, located
 from saltpan.array import Array
 from saltpan.errors import InDoubt, NotFound
 from saltpan.housekeeping import _job_names, _manifest, _npy_files, _written
@@ -41,11 +41,12 @@ def restore_backup(
 ) -> list[str]:
     """Load a backup, into any pool. All of it appears together, once its checksums are right.
 
+    `path` is its folder, or `s3://BUCKET/PREFIX`.
     Arrays and groups get their old owners if the caller is an operator. With `overwrite` they
     replace arrays, and the attributes of groups. The other arguments are those of
     `restore_snapshot`.
     """
-    folder, prefix = Path(path), prefix.strip("/")
+    folder, prefix = located(path), prefix.strip("/")
     operators = _access.operators(pool)
     manifest, uid = _manifest.read(folder, operators)
     if not any(is_under(name, prefix) for name in (*manifest.arrays, *manifest.groups)):
@@ -89,7 +90,7 @@ class _FromBackup:
     def __init__(
         self,
         pool: Pool,
-        folder: Path,
+        folder: Location,
         manifest: _manifest.Manifest,
         prefix: str,
         uid: int,

@@ -6,6 +6,7 @@ Formats 1 and 2 have only arrays, whose attributes carry all that. They are conv
 
 import hashlib
 import json
+import os
 from collections.abc import Collection, Iterable, Mapping
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -13,6 +14,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from saltpan._encoding import MALFORMED
+from saltpan._s3 import Location, Ranged, S3Path
 from saltpan.housekeeping import _authors, _old_manifests
 from saltpan.housekeeping._label_digests import Digest
 from saltpan.housekeeping._npy_files import Stored
@@ -81,10 +83,17 @@ def most_bytes(nodes: Iterable[Saved], left_out: Iterable[str]) -> int:
     return sum(_ENTRY_BYTES + len(text) + _ITEM_BYTES * text.count(",") for text in texts)
 
 
-def read(folder: Path, operators: Collection[int]) -> tuple[Manifest, int]:
-    """A folder's manifest in any format, and the user who owns that file."""
-    with open(folder / _NAME, "rb") as file:
-        author = _authors.author_of(file, operators)
+def read(folder: Location, operators: Collection[int]) -> tuple[Manifest, int]:
+    """A folder's manifest in any format, and the user who owns that file.
+
+    An object on S3 has no such owner. It counts as the caller's, as a copy that they made would.
+    """
+    path = folder / _NAME
+    if isinstance(path, S3Path) and not path.head():
+        state = "an unfinished backup, or none" if path.parent.exists() else "empty"
+        raise FileNotFoundError(f"{str(folder)!r} has no {_NAME}: it is {state}")
+    with path.open() if isinstance(path, S3Path) else open(path, "rb") as file:
+        author = os.geteuid() if isinstance(file, Ranged) else _authors.author_of(file, operators)
         try:
             contents = json.load(file)
             if contents["format"] > _FORMAT:

@@ -4,6 +4,7 @@ import hashlib
 import math
 import os
 import stat
+import tempfile
 import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, cast
 
 import numpy as np
 from numpy.lib import format as npy
@@ -19,6 +20,7 @@ from numpy.lib import format as npy
 from saltpan._crew import Crew, Work, write_span
 from saltpan._encoding import has_descr
 from saltpan._indexing import Tiling, slabs
+from saltpan._s3 import MOST_PARTS, Location, NewPrefix, Ranged, S3Path
 from saltpan.array import Array
 
 _SLAB_BYTES = 4 << 20
@@ -49,6 +51,32 @@ def save(array: Array, path: Path, crew: Crew) -> Stored:
     return Stored(
         path.name, offset, _File(array, path.absolute(), offset).each_slab(_save_slab, crew)
     )
+
+
+def send(array: Array, path: Path, crew: Crew, prefix: NewPrefix) -> Stored:
+    """Upload what `save` would write, in parts. Each is built beside `path`, and then removed."""
+    offset, item_bytes = _make_file(array, path), array.dtype.itemsize
+    header = _frame(path, offset)[0]
+    path.unlink()
+    tiling = Tiling.of_slabs(array.shape, item_bytes, _SLAB_BYTES)
+    # Two slabs in a row have over `_SLAB_BYTES`, so every part is as large as S3 demands.
+    run = max(_LEAST_TASK_SLABS, math.ceil(tiling.count / MOST_PARTS))
+    starts = [_start(tiling[at], array.shape, item_bytes) for at in range(run, tiling.count, run)]
+    edges = [0, *(offset + start for start in starts), offset + array.nbytes]
+    with prefix.uploading(path.name, len(edges) - 1) as upload:
+
+        def send_part(number: int) -> bytes:
+            with tempfile.NamedTemporaryFile(dir=path.parent) as part:
+                part.write(b"" if number else header)
+                part.truncate(edges[number + 1] - edges[number])
+                file = _File(array, Path(part.name), offset - edges[number])
+                crcs = file.visit_run(_save_slab, tiling, run, number)
+                with open(part.name, "rb") as written:
+                    upload.send(number, written)
+            return crcs
+
+        crcs = crew.run(Work(send_part, range(len(edges) - 1), crew.jobs))
+    return Stored(path.name, offset, hashlib.sha256(b"".join(crcs)).hexdigest())
 
 
 def _make_file(array: Array, path: Path) -> int:
@@ -87,11 +115,11 @@ class _File:
         """Have a crew call `visit` with each slab and its place, and digest the CRCs it returns."""
         tiling = Tiling.of_slabs(self.array.shape, self.array.dtype.itemsize, _SLAB_BYTES)
         run = max(_LEAST_TASK_SLABS, math.ceil(tiling.count / _MOST_TASKS))
-        task = partial(self._visit_run, visit, tiling, run)
+        task = partial(self.visit_run, visit, tiling, run)
         crcs = crew.run(Work(task, range(math.ceil(tiling.count / run)), crew.jobs))
         return hashlib.sha256(b"".join(crcs)).hexdigest()
 
-    def _visit_run(
+    def visit_run(
         self, visit: Callable[["_File", Slab, int], int], tiling: Tiling, run: int, task: int
     ) -> bytes:
         shape, item_bytes = self.array.shape, self.array.dtype.itemsize
@@ -126,12 +154,18 @@ def load(array: Array, shape: Sequence[int], file: BinaryIO, offset: int, jobs: 
     def load_slab(slab: Slab, start: int) -> int:
         part = [each.stop - each.start for each in slab] + [*shape[len(slab) :]]
         size = math.prod(part) * item_bytes
-        data = os.pread(file.fileno(), size, offset + start)
+        data = _read_at(file, offset + start, size)
         if len(data) == size and data != fill * math.prod(part):
             array[(*slab, ...)] = np.frombuffer(data, array.dtype).reshape(part)
         return zlib.crc32(data)
 
     return _checksum(shape, item_bytes, load_slab, jobs)
+
+
+def _read_at(file: BinaryIO, start: int, size: int) -> bytes:
+    if isinstance(file, Ranged):
+        return file.read_span(start, start + size)
+    return os.pread(file.fileno(), size, start)
 
 
 def checksum_of(array: Array, shape: Sequence[int]) -> str:
@@ -150,9 +184,11 @@ def has_other_rows(array: Array, shape: tuple[int, ...], file: BinaryIO, offset:
     return any(part != file.read(len(part)) for part in parts)
 
 
-def open_file(folder: Path, name: str, author: int) -> BinaryIO:
+def open_file(folder: Location, name: str, author: int) -> BinaryIO:
     """A file that a manifest names. It must lie beside it, and be its author's."""
     if "/" not in name:
+        if isinstance(folder, S3Path):
+            return cast(BinaryIO, (folder / name).open())
         file = open(folder / name, "rb", opener=_without_waiting)  # noqa: SIM115
         found = os.fstat(file.fileno())
         if stat.S_ISREG(found.st_mode) and (author == os.geteuid() or found.st_uid == author):

@@ -6,10 +6,10 @@ Values are copied raw, in tiles, by a few threads, within a small share of the n
 import os
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from concurrent.futures import Executor
-from pathlib import Path
 from typing import Any, Literal
 
 from saltpan import _staging
+from saltpan._s3 import Location, S3Path, located
 from saltpan.errors import AlreadyExists
 from saltpan.pool import Pool
 from saltpan.transfer import _decomposition, _formats, _room
@@ -45,15 +45,18 @@ def import_dataset(
     name = name.rstrip("/")
     _check_free(pool, name)
     reader = _formats.Reader(_names(drop), rename or {}, attrs or {}, revision=revision)
-    path = _existing(path)
+    source = _existing(path)
+    listed = reader.fingerprint(source) if isinstance(source, S3Path) else None
     with _staging.stage(pool, name) as hidden:
-        with reader.open(path) as dataset:
+        with reader.open(source) as dataset:
             reader.check_used({each.path: each.dims for each in dataset.variables})
-            _decomposition.of(dataset).warn_if_a_tile(str(path))
+            _decomposition.of(dataset).warn_if_a_tile(str(source))
             if room_check:
                 _room.check_variables(pool, dataset.variables)
             arrays = hidden.create(dataset)
             copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
+        if listed:
+            reader.check_unchanged(source, listed)
         hidden.publish_new(arrays)
     return [f"{name}/{variable.path}" for variable in dataset.variables]
 
@@ -106,7 +109,8 @@ def import_files(
 
     Args:
         pool: Where to load them.
-        paths: netCDF files, Zarr stores (also in zips) or Icechunk repositories.
+        paths: netCDF files, Zarr stores (also in zips) or Icechunk repositories. A file or a
+            store may be `s3://BUCKET/KEY`, which is read with your own credentials.
         name: Each variable becomes the array `name/variable`.
         along: The dimension to join along, or several. One that the files lack is made. Tiles of
             FMS, MOM, NEMO and ROMS say where they lie, so their dimensions need not be named.
@@ -144,7 +148,8 @@ def import_files(
     Returns:
         The names of the arrays that were made or changed; none for a helper.
     """
-    files, name = [_existing(each).absolute() for each in paths], name.rstrip("/")
+    files = [it if isinstance(it, S3Path) else it.absolute() for it in map(_existing, paths)]
+    name = name.rstrip("/")
     if not files:
         raise ValueError("name at least one file to import")
     if in_place:
@@ -170,7 +175,9 @@ def import_files(
     return join.lead(executor, progress)
 
 
-def _naming(pool: Pool, name: str, files: Sequence[Path], dim: str, rules: Rules) -> Naming | None:
+def _naming(
+    pool: Pool, name: str, files: Sequence[Location], dim: str, rules: Rules
+) -> Naming | None:
     if (naming := rules.naming(dim)) is None:
         return None
     is_stored = rules.append and f"{name}/{dim}" in pool
@@ -192,7 +199,8 @@ def _names(given: Collection[str]) -> tuple[str, ...]:
     return (given,) if isinstance(given, str) else tuple(given)
 
 
-def _existing(path: str | os.PathLike[str]) -> Path:
-    if not os.path.exists(path):
+def _existing(path: str | os.PathLike[str]) -> Location:
+    """What is on S3 is looked for later, by several processes."""
+    if not isinstance(found := located(path), S3Path) and not os.path.exists(path):
         raise FileNotFoundError(f"there is no file or directory {os.fspath(path)!r}")
-    return Path(path)
+    return found

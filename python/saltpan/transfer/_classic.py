@@ -73,6 +73,13 @@ def layout(path: Path) -> Layout:
         return _layout(_Header(file))
 
 
+def header_bytes(file: BinaryIO) -> int:
+    """How long an open file's header is."""
+    file.seek(0)
+    _layout(_Header(file))
+    return file.tell()
+
+
 def _end_of_values(header: _Header) -> int:
     records, record_bytes, places = _layout(header)
     last = (records - 1) * record_bytes

@@ -14,6 +14,7 @@ from tqdm import tqdm
 
 from saltpan._dataset import Variable
 from saltpan._indexing import slabs
+from saltpan._s3 import S3Error
 from saltpan.errors import Error
 from saltpan.pool import Pool
 from saltpan.transaction import Transaction
@@ -144,7 +145,7 @@ def read_tile(variable: Variable, tile: Tile, file: object = "the file") -> NDAr
     """Raises `SourceError` if a library cannot decode it."""
     try:
         return variable.read(tile)
-    except (Error, MemoryError, SourceError):
+    except (Error, MemoryError, S3Error, SourceError):
         raise
     except Exception as error:  # Every codec has exceptions of its own.
         if isinstance(error, MissingFilter):

@@ -5,6 +5,7 @@ import hashlib
 import json
 import os
 import re
+import secrets
 import warnings
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -16,7 +17,8 @@ import numpy as np
 
 from saltpan._dataset import Dataset, lineage
 from saltpan._encoding import encode_element, missing_element
-from saltpan.transfer import _editing, _kinds
+from saltpan._s3 import Location, S3Path
+from saltpan.transfer import _editing, _kinds, s3
 from saltpan.transfer._kinds import Kind
 
 ZARR_METADATA = ("zarr.json", ".zgroup", ".zarray", ".zattrs", ".zmetadata")
@@ -35,25 +37,37 @@ class Reader:
     """Dimensions that a file may lack, each with the way to find its label in the path."""
     revision: str | None = None
     """Which branch, tag or snapshot of an Icechunk repository to read."""
+    run: str = field(default_factory=secrets.token_hex, repr=False, compare=False)
+    """Tells this import's listings of S3 from an earlier one's, in any process."""
 
     @contextlib.contextmanager
-    def open(self, path: Path) -> Iterator[Dataset]:
+    def open(self, path: Location) -> Iterator[Dataset]:
         """The dataset in a netCDF file, a Zarr store or an Icechunk repository.
 
         Leaving the block raises if that has changed, so nothing that was read may be published
         in it. The libraries read what was cut off or moved away as zeros.
+        On S3 each read checks its object, and only `check_unchanged` lists the source again.
         """
-        before, kind = self.fingerprint(path), _kinds.of(path)
-        if self.revision and kind != Kind.ICECHUNK:
-            raise ValueError(f"{str(path)!r} is no Icechunk repository; leave out `--revision`")
-        snapshot = [before] * (kind == Kind.ICECHUNK)
-        with _reader_of(kind).reading(path, self.drop, *snapshot) as dataset:
+        with self._reading(path) as dataset:
             _editing.rename(dataset, self.rename)
             _editing.set_attrs(dataset, self.attrs)
             for dim, naming in self.labelled.items():
                 _editing.add_label(dataset, dim, str(path), naming)
             for each in dataset.variables:
                 each.fill_value = missing_element(each.dtype, each.attrs)
+            yield dataset
+
+    @contextlib.contextmanager
+    def _reading(self, path: Location) -> Iterator[Dataset]:
+        if self.revision and (isinstance(path, S3Path) or _kinds.of(path) != Kind.ICECHUNK):
+            raise ValueError(f"{str(path)!r} is no Icechunk repository; leave out `--revision`")
+        if isinstance(path, S3Path):
+            with s3.reading(path, s3.kept_listing(path, self.run), self.drop) as dataset:
+                yield dataset
+            return
+        before, kind = self.fingerprint(path), _kinds.of(path)
+        snapshot = [before] * (kind == Kind.ICECHUNK)
+        with _reader_of(kind).reading(path, self.drop, *snapshot) as dataset:
             yield dataset
         self.check_unchanged(path, before)
 
@@ -68,18 +82,21 @@ class Reader:
         for path in self.attrs.keys() - owners:
             raise ValueError(f"there is no variable {path!r} to set attributes of")
 
-    def check_unchanged(self, path: Path, before: str) -> None:
+    def check_unchanged(self, path: Location, before: str) -> None:
         """Raises unless it still has the fingerprint `before`."""
-        if self.fingerprint(path) == before:
+        now = s3.fingerprint(s3.listing(path)) if isinstance(path, S3Path) else None
+        if (now or self.fingerprint(path)) == before:
             return
-        if path.is_dir() and _kinds.of(path) == Kind.ICECHUNK:
+        if isinstance(path, Path) and path.is_dir() and _kinds.of(path) == Kind.ICECHUNK:
             raise OSError(
                 f"{str(path)!r} got a commit while it was read; pass `--revision {before}`"
             )
         raise OSError(f"{str(path)!r} changed while it was read; import it again once it is whole")
 
-    def fingerprint(self, path: Path) -> str:
+    def fingerprint(self, path: Location) -> str:
         """Changes whenever a file does, or any file in a store. A repository's is a snapshot."""
+        if isinstance(path, S3Path):
+            return s3.fingerprint(s3.kept_listing(path, self.run))
         if (is_folder := path.is_dir()) and _kinds.of(path) == Kind.ICECHUNK:
             return str(_reader_of(Kind.ICECHUNK).snapshot_id(path, self.revision))
         digest, path = hashlib.sha256(), path.resolve()

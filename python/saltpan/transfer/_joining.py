@@ -10,12 +10,11 @@ import contextlib
 import hashlib
 import os
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass, replace
 from functools import partial
 from itertools import chain
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -24,6 +23,7 @@ from tqdm import tqdm
 
 from saltpan import _dataset, _encoding, _locks, _native, _staging
 from saltpan._dataset import Dataset, Variable
+from saltpan._s3 import Location, S3Path, in_parallel, located
 from saltpan._staging import Stage
 from saltpan.array import Array
 from saltpan.errors import Error, NotFound, Unavailable
@@ -71,7 +71,7 @@ class Join:
     """One import of many files."""
 
     pool: Pool
-    paths: Sequence[Path]
+    paths: Sequence[Location]
     name: str
     reader: Reader
     rules: Rules
@@ -155,7 +155,7 @@ class Join:
         return [*arrays]
 
     def _plan(
-        self, sources: Sequence[Summary], inputs: Sequence[Path | Dataset], mapper: MapFunction
+        self, sources: Sequence[Summary], inputs: Sequence[Location | Dataset], mapper: MapFunction
     ) -> Plan:
         arrangement = Arrangement(sources, self.rules)
         _planning.check(arrangement, inputs, self.reader, mapper)
@@ -180,8 +180,9 @@ class Join:
                     if progress:
                         bar.update(int(done[:].sum()) - bar.n)
         in_place.warn_of_copies(notices)
-        for path, file in zip(self.paths, files, strict=True):
-            self.reader.check_unchanged(path, file.fingerprint)
+        self._for_each_file(
+            lambda n: self.reader.check_unchanged(self.paths[n], files[n].fingerprint)
+        )
         return {each.path: array for each, array in zip(plan.layout.variables, arrays, strict=True)}
 
     def _is_imported(self, mapper: MapFunction) -> bool:
@@ -219,13 +220,19 @@ class Join:
 
     def _key(self) -> str:
         """Equal for the same command. Every helper works it out, so it looks into no store."""
-        files = [(str(p.resolve()), p.stat().st_size, p.stat().st_mtime_ns) for p in self.paths]
+        files = self._for_each_file(lambda n: _identity(self.paths[n]))
         # A flag that only lets the files pass a check leaves it the same append.
         rules = replace(self.rules, start=None, allow_gaps=False)
         command = (self.name, rules, self.reader, os.getuid(), files) + (
             "in place",
         ) * self.is_in_place
         return hashlib.sha256(repr(command).encode()).hexdigest()[:32]
+
+    def _for_each_file(self, ask: Callable[[int], object]) -> list[object]:
+        """Asks by its number. S3 takes tens of milliseconds to answer."""
+        numbers = range(len(self.paths))
+        is_far = any(isinstance(path, S3Path) for path in self.paths)
+        return in_parallel(ask, numbers) if is_far else [*map(ask, numbers)]
 
     def _summarize(self, mapper: MapFunction, progress: bool) -> list[Summary]:
         count = int(np.clip(len(self.paths) // 32, *_CHECKED_FILES))
@@ -362,7 +369,7 @@ class Join:
     def _reading(self, task: Task, targets: Dataset) -> Iterator[list[Variable]]:
         """What each of a task's writes is to hold, in the coding that it has in `targets`."""
         variables = {each.path: each for each in targets.variables}
-        with OpenFiles(self.reader, dict(enumerate(map(Path, task.files), task.first))) as files:
+        with OpenFiles(self.reader, dict(enumerate(map(located, task.files), task.first))) as files:
             parts = []
             for path, box, number in task.writes:
                 target, (joined, pieces) = variables[path], task.mosaics[number]
@@ -390,6 +397,12 @@ class Join:
                 remedies.append(f"`--attr {path}:_FillValue=N` with a number that it never has")
             remedy = ", or ".join(remedies) or f"`--drop {path}`"
             raise SourceError(f"{path!r} of {source}: {error}; pass {remedy}") from None
+
+
+def _identity(path: Location) -> object:
+    if isinstance(path, S3Path):
+        return str(path), path.facts()
+    return str(path.resolve()), path.stat().st_size, path.stat().st_mtime_ns
 
 
 def _bytes_from(part: Variable, file: int) -> int:

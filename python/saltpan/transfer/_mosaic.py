@@ -5,7 +5,6 @@ import resource
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
@@ -13,6 +12,7 @@ from numpy.typing import NDArray
 
 from saltpan._dataset import Dataset, Variable
 from saltpan._memory import process_limit_bytes
+from saltpan._s3 import Location, S3Path
 from saltpan.transfer import _kinds
 from saltpan.transfer._chunked import Tile
 from saltpan.transfer._coding import Coding
@@ -29,9 +29,10 @@ def open_files_bytes() -> int:
     return max(32 << 20, process_limit_bytes() // 32)
 
 
-def open_bytes(path: Path, dataset: Dataset) -> int:
+def open_bytes(path: Location, dataset: Dataset) -> int:
     """About how much one file takes of that."""
-    own_bytes, variable_bytes = _HDF5_BYTES if _kinds.is_hdf5(path) else _CLASSIC_BYTES
+    may_be_hdf5 = isinstance(path, S3Path) or _kinds.is_hdf5(path)
+    own_bytes, variable_bytes = _HDF5_BYTES if may_be_hdf5 else _CLASSIC_BYTES
     return own_bytes + variable_bytes * len(dataset.variables)
 
 
@@ -42,7 +43,7 @@ class _Source:
         self.name, self._dataset = name, dataset
         self.variables = {each.path: each for each in dataset.variables}
         self._codings: dict[str, Coding] = {}
-        self.memory_bytes = open_bytes(name, dataset) if isinstance(name, Path) else 0
+        self.memory_bytes = open_bytes(name, dataset) if isinstance(name, Location) else 0
 
     def coding(self, path: str) -> Coding:
         if path not in self._codings:
@@ -53,9 +54,11 @@ class _Source:
 class OpenFiles:
     """Sources by their numbers, for any thread. As many as memory allows stay open."""
 
-    def __init__(self, reader: Reader, sources: Mapping[int, Path | Dataset]) -> None:
+    def __init__(self, reader: Reader, sources: Mapping[int, Location | Dataset]) -> None:
         self._reader, self._sources, self._spare_bytes = reader, sources, open_files_bytes()
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
+        if any(isinstance(each, S3Path) for each in sources.values()):
+            self._most //= 3  # A local copy takes two more descriptors.
         self._kept: dict[int, _Source] = {}
         self._stack, self._lock = contextlib.ExitStack(), threading.Lock()
 

@@ -4,10 +4,10 @@ import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain
-from pathlib import Path
 from typing import Any, NamedTuple
 
 from saltpan._dataset import Dataset
+from saltpan._s3 import Location
 from saltpan.transfer import _repeats
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._coding import Likeness
@@ -36,7 +36,10 @@ class _Comparison(NamedTuple):
 
 
 def check(
-    arrangement: Arrangement, reader: Reader, inputs: Sequence[Path | Dataset], mapper: MapFunction
+    arrangement: Arrangement,
+    reader: Reader,
+    inputs: Sequence[Location | Dataset],
+    mapper: MapFunction,
 ) -> None:
     """Reads what overlaps, and raises `ValueError` if it differs. `inputs` are the sources."""
     comparisons = sorted(_comparisons(arrangement), key=lambda it: it.unused.source)
@@ -185,7 +188,7 @@ def _batches(comparisons: Sequence[_Comparison]) -> Iterator[list[_Comparison]]:
 
 
 def _compare_all(
-    reader: Reader, inputs: Mapping[int, Path | Dataset], comparisons: Sequence[_Comparison]
+    reader: Reader, inputs: Mapping[int, Location | Dataset], comparisons: Sequence[_Comparison]
 ) -> list[tuple[Likeness, str]]:
     """Stops after the first that differs."""
     found = []

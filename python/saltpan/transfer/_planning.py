@@ -2,9 +2,9 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 
 from saltpan._dataset import Dataset
+from saltpan._s3 import Location
 from saltpan.transfer import _fitting, _gaps, _layout, _overlaps, _tasks, in_place
 from saltpan.transfer._appending import Append, changed_paths
 from saltpan.transfer._arrangement import Arrangement
@@ -24,7 +24,10 @@ class Plan:
 
 
 def check(
-    arrangement: Arrangement, inputs: Sequence[Path | Dataset], reader: Reader, mapper: MapFunction
+    arrangement: Arrangement,
+    inputs: Sequence[Location | Dataset],
+    reader: Reader,
+    mapper: MapFunction,
 ) -> None:
     """Raises `ValueError` if the sources do not fit together, and warns of what may be a mistake.
 
@@ -49,7 +52,7 @@ def check(
 
 def plan(
     arrangement: Arrangement,
-    inputs: Sequence[Path | Dataset],
+    inputs: Sequence[Location | Dataset],
     reader: Reader,
     mapper: MapFunction,
     is_in_place: bool = False,

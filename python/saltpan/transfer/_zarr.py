@@ -16,6 +16,7 @@ import zarr
 
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import encode_element
+from saltpan._s3 import Location
 from saltpan.transfer import _kinds
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import same
@@ -48,13 +49,15 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
 
 
 @contextlib.contextmanager
-def reading_store(store: Any, path: Path, files: Any, drop: Collection[str]) -> Iterator[Dataset]:
-    """The dataset in what Zarr can open. `files` is its folder, on disk or in a zip, if any."""
+def reading_store(
+    store: Any, path: Location, files: Any, drop: Collection[str]
+) -> Iterator[Dataset]:
+    """The dataset in what Zarr can open. `files` is its folder, of whatever kind, if any."""
     with zarr.config.set(_FRUGAL):
         yield _describe(path, store, files, drop)
 
 
-def _describe(path: Path, held: Any, files: Any, drop: Collection[str]) -> Dataset:
+def _describe(path: Location, held: Any, files: Any, drop: Collection[str]) -> Dataset:
     try:
         with warnings.catch_warnings():
             # Stray files, such as a README, are no part of the dataset.
@@ -64,11 +67,11 @@ def _describe(path: Path, held: Any, files: Any, drop: Collection[str]) -> Datas
             members = sorted(root.members(max_depth=None)) if is_group else []
     except Exception as error:  # Broken metadata raises all sorts.
         why = str(error).replace(str(held), str(path))
-        if files is path and (other := _kinds.what_else(path)):
+        if isinstance(files, Path) and (other := _kinds.what_else(files)):
             why = f"it {other}"
         raise OSError(f"cannot open {str(path)!r} as a Zarr store: {why}") from None
-    if files is path:
-        _check_links(path, [at for at, node in members if isinstance(node, zarr.Array)], drop)
+    if isinstance(files, Path):
+        _check_links(files, [at for at, node in members if isinstance(node, zarr.Array)], drop)
     if is_group and files is not None:
         _check_whole(files, dict(members) | {"": root}, drop)
     for at, node in (*members, ("", root)) if files is not None else ():

@@ -46,7 +46,7 @@ pub struct UpArgs {
     /// The flash that each node may use [default: an equal part of the disk's free space]
     #[arg(long, value_name = "SIZE")]
     flash: Option<Size>,
-    /// A folder whose files may be imported in place, like ocean=file:///data/ocean
+    /// A folder or an S3 prefix whose files may be imported in place, like ocean=file:///data/ocean
     #[arg(long, value_name = "NAME=URL")]
     archive: Vec<String>,
     /// Any other setting of the node's configuration file, for the nodes that this starts
@@ -192,14 +192,6 @@ impl UpArgs {
             flash: self.flash.or(node.flash),
             ..node.clone()
         };
-        let flags = [self.memory.map(|_| "memory"), self.flash.map(|_| "flash")];
-        let mut given: HashSet<_> = flags.into_iter().flatten().collect();
-        for setting in &self.set {
-            let key = setting.split('=').next().unwrap_or_default();
-            ensure!(given.insert(key), "`{key}` is given twice, and takes only one value");
-            node =
-                with_setting(&node, setting).with_context(|| format!("cannot --set {setting}"))?;
-        }
         let mut named = HashSet::new();
         for archive in &self.archive {
             let (name, url) =
@@ -208,7 +200,17 @@ impl UpArgs {
                 named.insert(name),
                 "archive {name:?} is given twice, and takes only one folder"
             );
-            node.archives.insert(name.into(), Archive { url: url.into() });
+            if node.archives.get(name).is_none_or(|it| it.url != url) {
+                node.archives.insert(name.into(), Archive::at(url));
+            }
+        }
+        let flags = [self.memory.map(|_| "memory"), self.flash.map(|_| "flash")];
+        let mut given: HashSet<_> = flags.into_iter().flatten().collect();
+        for setting in &self.set {
+            let key = setting.split('=').next().unwrap_or_default();
+            ensure!(given.insert(key), "`{key}` is given twice, and takes only one value");
+            node =
+                with_setting(&node, setting).with_context(|| format!("cannot --set {setting}"))?;
         }
         node.check()?;
         Ok(node)
@@ -220,7 +222,13 @@ fn with_setting(node: &Config, setting: &str) -> Result<Config> {
     ensure!(!["id", "dir", "key", "socket", "cgroup"].contains(&key), "`up` chooses that itself");
     let attempt = |value: toml::Value| {
         let mut table = toml::Table::try_from(node)?;
-        table.insert(key.into(), value);
+        let (mut inner, mut name) = (&mut table, key);
+        // As in `archives.cold.region`.
+        while let Some((outer, rest)) = name.split_once('.') {
+            let found = inner.get_mut(outer).and_then(toml::Value::as_table_mut);
+            (inner, name) = (found.with_context(|| format!("there is no table `{outer}`"))?, rest);
+        }
+        inner.insert(name.into(), value);
         table.try_into().map_err(|error: toml::de::Error| anyhow!("{}", error.message()))
     };
     // Strings need no quotes here, even those that look like numbers.

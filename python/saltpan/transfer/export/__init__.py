@@ -11,9 +11,10 @@ from tqdm import tqdm
 
 from saltpan import _crew
 from saltpan._dataset import Dataset
+from saltpan._s3 import S3Path, located
 from saltpan.pool import Pool
 from saltpan.transfer import _choosing, _formats, _positions
-from saltpan.transfer.export import _helping, _replacing, _splitting, _subset
+from saltpan.transfer.export import _helping, _replacing, _splitting, _subset, _to_s3
 from saltpan.transfer.export._tiles import Copier
 
 Format = Literal["netcdf4", "classic", "zarr"]
@@ -49,7 +50,7 @@ def export_dataset(
     Args:
         pool: Where the arrays are.
         name: A dataset, or one subgroup or variable of it.
-        path: The file or store to make.
+        path: The file or store to make, which may be `s3://BUCKET/KEY`.
         snapshot: A named snapshot to export, in place of the newest version.
         format: The default is "zarr" for `*.zarr`, and otherwise "netcdf4".
         variables: Only these, by their paths from `name`.
@@ -66,9 +67,16 @@ def export_dataset(
     Returns:
         The arrays' names; none for a helper.
     """
-    path, name, jobs = Path(path), name.rstrip("/"), _crew.checked_jobs(pool, jobs)
+    target, name, jobs = located(path), name.rstrip("/"), _crew.checked_jobs(pool, jobs)
+    path = Path(target.name) if isinstance(target, S3Path) else target
     format = _checked_format(path, format, is_encoded=bool(chunks or compress))
-    _check_folder(path.parent)
+    if not isinstance(target, S3Path):
+        _check_folder(path.parent)
+    elif helper:
+        raise _crew.NoLeader(is_on_s3=True)
+    else:
+        is_store = format == "zarr"
+        _to_s3.check_free(target, is_store=is_store, is_split=bool(split), overwrite=overwrite)
     if variables is not None:
         variables = [variables] if isinstance(variables, str) else sorted(variables)
     command = pool.id, name, path.name, snapshot, format, variables, ranges, chunks, compress, split
@@ -89,20 +97,29 @@ def export_dataset(
             _find_old, path, files, format, is_split=bool(split), overwrite=overwrite
         )
         total = sum(each.nbytes for dataset in files.values() for each in dataset.variables)
-        with (
-            _replacing.replacing(path, find_old) as folder,
-            tqdm(
-                total=total, unit="B", unit_scale=True, unit_divisor=1024, disable=not progress
-            ) as bar,
-        ):
+        names = [each.data.name for each in chosen.variables]
+        room_bytes = pool._connection().memory_bytes // 16
+        counting = partial(
+            tqdm, total=total, unit="B", unit_scale=True, unit_divisor=1024, disable=not progress
+        )
+        if isinstance(target, S3Path):
+            placed = {target.parent / it.name if split else target: files[it] for it in files}
+            with counting() as bar:
+                copier = Copier(_crew.Crew(jobs), room_bytes, bar.update)
+                if format == "zarr":
+                    _to_s3.write_stores(placed, copier)
+                else:
+                    replaces = overwrite and not split
+                    _to_s3.write_files(placed, partial(_write, format), copier, overwrite=replaces)
+            return names
+        with _replacing.replacing(path, find_old) as folder, counting() as bar:
             built = {folder.absolute() / file.name: dataset for file, dataset in files.items()}
             with _crew.leading(folder, command, jobs) as leader:
-                room_bytes = pool._connection().memory_bytes // 16
                 _write(format, built, Copier(leader, room_bytes, bar.update), leader.folder)
             for file in built if split else ():
                 _splitting.mark_as_part(file)
             _helping.mark(min(built), command, fixed)
-    return [each.data.name for each in chosen.variables]
+    return names
 
 
 def _write(format: Format, files: Mapping[Path, Dataset], copier: Copier, scratch: Path) -> None:

@@ -15,7 +15,9 @@ import zarr
 from zarr.storage import LocalStore
 
 from saltpan._dataset import Dataset, Variable
+from saltpan._s3 import NewPrefix
 from saltpan.transfer._copying import tile_shape
+from saltpan.transfer._formats import ZARR_METADATA
 from saltpan.transfer._zarr import _DIMENSIONS_KEY, _FRUGAL, _TYPES_KEY
 from saltpan.transfer.export._tiles import Copier
 
@@ -24,14 +26,25 @@ _CHUNK_BYTES = 2 << 20
 
 def write(stores: Mapping[Path, Dataset], copier: Copier, scratch: Path) -> None:
     """Make the stores."""
+    for path, dataset in stores.items():
+        store = _NewStore(path)
+        store.scratch = scratch
+        _fill(store, dataset, copier)
+
+
+def write_to_s3(prefix: NewPrefix, dataset: Dataset, copier: Copier) -> None:
+    """Send the chunks, and leave the metadata to be sent last."""
+    store = _S3Store(prefix.last)
+    store.prefix = prefix
+    _fill(store, dataset, copier)
+
+
+def _fill(store: LocalStore, dataset: Dataset, copier: Copier) -> None:
     with zarr.config.set(_FRUGAL), warnings.catch_warnings():
         # Fixed-width strings and consolidated metadata: xarray writes and expects both.
         warnings.filterwarnings("ignore", message=".*(specification|Consolidated metadata)")
-        for path, dataset in stores.items():
-            store = _NewStore(path)
-            store.scratch = scratch
-            copier.copy(dataset.variables, [*map(_Target, _lay_out(store, dataset))])
-            zarr.consolidate_metadata(path)
+        copier.copy(dataset.variables, [*map(_Target, _lay_out(store, dataset))])
+        zarr.consolidate_metadata(store.root)
 
 
 class _OneThreadLoop(asyncio.SelectorEventLoop):
@@ -87,7 +100,19 @@ class _NewStore(LocalStore):
         new.replace(file)
 
 
-def _lay_out(store: _NewStore, dataset: Dataset) -> list[Any]:
+class _S3Store(LocalStore):
+    """Its folder has only the metadata. Each chunk is written once and whole, so none is read."""
+
+    prefix: NewPrefix
+
+    async def set(self, key: str, value: Any) -> None:
+        if key.rpartition("/")[2] in ZARR_METADATA:
+            await super().set(key, value)
+        else:
+            self.prefix.put(key, value.to_bytes())
+
+
+def _lay_out(store: LocalStore, dataset: Dataset) -> list[Any]:
     """Make a dataset's groups and arrays, and give those."""
     root = zarr.open_group(store, mode="w-", zarr_format=_format_for(dataset))
     for at, group in dataset.groups.items():

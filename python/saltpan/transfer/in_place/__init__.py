@@ -6,9 +6,9 @@ variable, it hands the node tables that say which chunks give the box.
 
 import warnings
 from collections.abc import Mapping, Sequence
-from pathlib import Path
 
 from saltpan._dataset import Dataset, Variable
+from saltpan._s3 import Location, S3Path
 from saltpan.pool import Pool
 from saltpan.transfer import _kinds
 from saltpan.transfer._arrangement import Arrangement
@@ -26,9 +26,9 @@ __all__ = ["Readers", "check_kept_steps", "check_kinds", "choose", "warn_of_copi
 _UNSUPPORTED = {Kind.ZIPPED_ZARR: "a zip", Kind.ICECHUNK: "an Icechunk repository"}
 
 
-def check_kinds(paths: Sequence[Path]) -> None:
+def check_kinds(paths: Sequence[Location]) -> None:
     """Raises unless each is a netCDF file or a Zarr store's folder."""
-    for path in paths:
+    for path in (each for each in paths if not isinstance(each, S3Path)):
         if what := _UNSUPPORTED.get(_kinds.of(path)):
             raise ValueError(
                 f"{str(path)!r} is {what}, which cannot be read in place; leave out `--in-place`"

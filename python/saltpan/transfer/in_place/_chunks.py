@@ -50,10 +50,18 @@ class File(NamedTuple):
         return cls(path, stat.st_ino, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
 
 
+class Object(NamedTuple):
+    """The URL of one on S3, and its fingerprint."""
+
+    path: str
+    etag: str
+    size: int
+
+
 class Stored(NamedTuple):
     """Where a chunk is, and how it is decoded."""
 
-    file: File
+    file: File | Object
     offset: int
     size: int
     shape: Numbers
@@ -76,7 +84,7 @@ def swap(dtype: np.dtype[Any], *, is_big_endian: bool) -> tuple[Codec, ...]:
 
 
 def raw_grid(
-    file: File,
+    file: File | Object,
     start: int,
     shape: Sequence[int],
     item_bytes: int,

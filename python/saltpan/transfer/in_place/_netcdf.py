@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 
 from saltpan._dataset import Variable
+from saltpan._s3 import Location, S3Path
 from saltpan.transfer import _classic, _hdf5, _kinds
 from saltpan.transfer._hdf5 import Id, _Lengths, _number, _text
 from saltpan.transfer._libnetcdf import _C
@@ -18,6 +19,7 @@ from saltpan.transfer.in_place._chunks import (
     File,
     Grid,
     Numbers,
+    Object,
     Stored,
     UnfitError,
     raw_grid,
@@ -37,16 +39,23 @@ _Visitor = ctypes.CFUNCTYPE(
 )
 
 
-def grid(path: Path, variable: Variable) -> Grid:
+def grid(path: Location, variable: Variable) -> Grid:
     """That of a variable of an open file."""
+    if isinstance(path, S3Path):
+        found: Grid = variable.data.source.grid()
+        return found
+    return grid_of(path, File.at(os.path.realpath(path)), variable)
+
+
+def grid_of(path: Path, file: File | Object, variable: Variable) -> Grid:
+    """That in `file`, whose metadata can be read at `path`."""
     dtype = variable.dtype
     if dtype.kind not in "iuf" and dtype != "S1":
         raise UnfitError("it holds strings or records")
     group, name, number = variable.data.source.place
-    file = File.at(os.path.realpath(path))
     if _kinds.is_hdf5(path):
         with _LIBRARY, _Hdf5(path) as opened:
-            return opened.grid(file, opened.variable(group, name), variable)
+            return opened.grid(path, file, opened.variable(group, name), variable)
     with open(path, "rb") as raw:
         if raw.read(3) != b"CDF":
             raise UnfitError("its file has a user block, or is neither classic nor HDF5")
@@ -64,13 +73,13 @@ class _Hdf5(_hdf5.File):
             raise UnfitError("HDF5 does not find it")
         return found
 
-    def grid(self, file: File, dataset: Id, variable: Variable) -> Grid:
+    def grid(self, path: Path, file: File | Object, dataset: Id, variable: Variable) -> Grid:
         settings, shape = self._settings(dataset), variable.shape
         layout, swapping = _C.H5Pget_layout(settings), self._swap(dataset, variable.dtype)
         if (
             layout not in (_CONTIGUOUS, _CHUNKED)
             or self.raw_files(dataset)
-            or not os.path.samefile(_text("H5Fget_name", dataset), file.path)
+            or not os.path.samefile(_text("H5Fget_name", dataset), path)
         ):
             raise UnfitError("its values are in its file's header, or in other files")
         if tuple(self.shape(dataset)) != shape:
@@ -95,7 +104,9 @@ class _Hdf5(_hdf5.File):
                 return swap(dtype, is_big_endian=order == "BE")
         raise UnfitError("its HDF5 type must be converted")
 
-    def _chunked(self, file: File, dataset: Id, axes: int, swapping: tuple[Codec, ...]) -> Grid:
+    def _chunked(
+        self, file: File | Object, dataset: Id, axes: int, swapping: tuple[Codec, ...]
+    ) -> Grid:
         version = [ctypes.c_uint() for _ in range(3)]
         _C.H5get_libversion(*map(ctypes.byref, version))
         if tuple(it.value for it in version) < _LISTS_CHUNKS_FROM:

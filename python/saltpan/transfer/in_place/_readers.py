@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from saltpan._s3 import Location, S3Path
 from saltpan.array import Array
 from saltpan.errors import PermissionDenied
 
@@ -20,29 +21,38 @@ class Readers(NamedTuple):
     """A file or a folder that is not open to all."""
     group: int | None = None
     """If there is one, the Unix group that may read all the same."""
+    on_s3: str | None = None
+    """A source there. Who else may read it cannot be known, so its arrays' owner decides."""
 
     @classmethod
-    def of(cls, paths: Sequence[Path]) -> "Readers":
+    def of(cls, paths: Sequence[Location]) -> "Readers":
         """Those of these files and stores."""
         closed, groups = None, set[int | None]()
-        for path in _on_the_way(paths):
+        for path in _on_the_way([it for it in paths if not isinstance(it, S3Path)]):
             found = os.stat(path)
             bit = 0o1 if stat.S_ISDIR(found.st_mode) else 0o4
             is_for_group = bool(found.st_mode >> 3 & bit) and not _has_acl(path)
             if not (is_for_group and found.st_mode & bit):
                 closed = closed or path
                 groups.add(found.st_gid if is_for_group else None)
-        return cls(closed, groups.pop() if len(groups) == 1 else None)
+        on_s3 = next((str(it) for it in paths if isinstance(it, S3Path)), None)
+        return cls(closed, groups.pop() if len(groups) == 1 else None, on_s3)
 
     @property
     def are_all(self) -> bool:
         """Whether everyone may."""
-        return self.closed is None
+        return self.closed is None and self.on_s3 is None
 
     def check(self, arrays: Iterable[Array]) -> None:
         """Raises if one of the arrays that are to get the files' values is more open than they."""
         for each in () if self.are_all else arrays:
-            if each.mode & 0o004 or (each.mode & 0o040 and each.group != self.group):
+            if self.on_s3 and each.mode & 0o044 and each.owner != os.geteuid():
+                raise PermissionDenied(
+                    f"{each.name!r} is another user's, and open to some who may not read "
+                    f"{self.on_s3!r}; let its owner append it"
+                )
+            is_open = each.mode & 0o004 or (each.mode & 0o040 and each.group != self.group)
+            if self.closed and is_open:
                 raise PermissionDenied(
                     f"{each.name!r} is open to users who may not read {self.closed!r}; open the "
                     "files to them, or close the dataset with `saltpan chmod`"
@@ -50,10 +60,10 @@ class Readers(NamedTuple):
 
     def warn_if_few(self, name: str) -> None:
         """Say why a new dataset is private, if the files' group might expect otherwise."""
-        if self.group is not None:
+        if self.on_s3 or self.group is not None:
+            why = "it rests on S3" if self.on_s3 else f"{self.closed!r} is not open to all"
             warnings.warn(
-                f"only you may read {name!r}, since {self.closed!r} is not open to all; share it "
-                "with `saltpan chmod`",
+                f"only you may read {name!r}, since {why}; share it with `saltpan chmod`",
                 stacklevel=2,
             )
 

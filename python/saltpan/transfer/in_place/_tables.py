@@ -11,15 +11,15 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from importlib import import_module
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from saltpan._s3 import Location
 from saltpan.transfer._copying import OpenRange, SourceError, read_tile
 from saltpan.transfer._coverage import Box, Piece
 from saltpan.transfer._mosaic import Mosaic, shape_of
-from saltpan.transfer.in_place._chunks import Codec, File, Grid, Numbers, Stored, UnfitError
+from saltpan.transfer.in_place._chunks import Codec, File, Grid, Numbers, Object, Stored, UnfitError
 
 _SLAB_BYTES = 1 << 30
 _USUAL_CHUNKS, _MOST_CHUNKS = 1024, 16_384
@@ -124,8 +124,8 @@ def _part(mosaic: Mosaic, piece: Piece, grids: dict[int, Grid]) -> _Part | None:
         if len(ends) != len(variable.shape) or any(map(int.__gt__, map(int, ends), variable.shape)):
             raise changed
         if piece.source not in grids:
-            assert isinstance(source.name, Path)
-            indexer = "_zarr" if source.name.is_dir() else "_netcdf"
+            assert isinstance(source.name, Location)
+            indexer = "_zarr" if "zarr_format" in variable.storage else "_netcdf"
             try:
                 grids[piece.source] = import_module(f"{__package__}.{indexer}").grid(
                     source.name, variable
@@ -197,7 +197,7 @@ def _is_empty(box: Box) -> bool:
 
 
 def _table(slab: Box, item_bytes: int, chunks: Sequence[tuple[_Spans, Stored | bytes]]) -> str:
-    files: dict[File, int] = {}
+    files: dict[File | Object, int] = {}
     formats: dict[tuple[Numbers, tuple[Codec, ...]], int] = {}
 
     def content(it: Stored | bytes) -> dict[str, Any]:
@@ -209,15 +209,17 @@ def _table(slab: Box, item_bytes: int, chunks: Sequence[tuple[_Spans, Stored | b
 
     table: dict[str, Any] = {"shape": shape_of(slab), "item_bytes": item_bytes}
     table["chunks"] = [{"spans": spans, "content": content(it)} for spans, it in chunks]
-    table["files"] = [
-        {"path": path, "fingerprint": {"Stat": dict(zip(File._fields[1:], facts, strict=True))}}
-        for path, *facts in files
-    ]
+    table["files"] = [*map(_named, files)]
     table["formats"] = [
         {"shape": shape, "codecs": [it if isinstance(it, str) else dict([it]) for it in codecs]}
         for shape, codecs in formats
     ]
     return json.dumps(table, default=int)
+
+
+def _named(file: File | Object) -> dict[str, Any]:
+    facts, kind = file._asdict(), "Stat" if isinstance(file, File) else "ETag"
+    return {"path": facts.pop("path"), "fingerprint": {kind: facts}}
 
 
 def _sample(

@@ -2,8 +2,9 @@
 
 import math
 import os
+import posixpath
 import stat
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from functools import lru_cache
 from pathlib import Path
 from typing import Any
@@ -13,7 +14,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan._dataset import Variable
-from saltpan.transfer.in_place._chunks import Codec, File, Grid, Numbers, Stored, UnfitError, swap
+from saltpan._s3 import Location, S3Error, S3Path
+from saltpan.transfer.in_place._chunks import (
+    Codec,
+    File,
+    Grid,
+    Numbers,
+    Object,
+    Stored,
+    UnfitError,
+    swap,
+)
 
 _CODECS = {"zlib": "Zlib", "gzip": "Gzip", "zstd": "Zstd", "blosc": "Blosc", "crc32c": "Crc32c"}
 _UNWRITTEN = 2**64 - 1
@@ -23,18 +34,36 @@ Steps = Sequence[Mapping[str, Any]]
 """Codecs as format 3 has them, in the order of writing."""
 
 
-def grid(path: Path, variable: Variable) -> Grid:
+def grid(path: Location, variable: Variable) -> Grid:
     """That of a variable of an open store."""
     array, dtype = variable.data.source, variable.dtype
     if dtype.kind not in "biufcmM":
         raise UnfitError("it holds strings or records")
-    metadata, real_folder = array.metadata.to_dict(), lru_cache(1024)(os.path.realpath)
+    metadata = array.metadata.to_dict()
+    files = _Objects(array) if isinstance(path, S3Path) else _Files(path, array)
+    steps = metadata["codecs"] if array.metadata.zarr_format == 3 else _steps_of_2(array)
+    if [it["name"] for it in steps] == ["sharding_indexed"]:
+        return _sharded(array.shards, steps[0]["configuration"], dtype, files)
+    shape, codecs = tuple(array.chunks), _codecs(steps, dtype)
 
-    def file_of(numbers: Numbers) -> File | None:
-        key = array.metadata.encode_chunk_key(numbers)
-        folder, name = os.path.split(os.path.join(path, array.path, key))
+    def find(numbers: Numbers) -> Stored | None:
+        file = files.of(numbers)
+        return file and Stored(file, 0, file.size, shape, codecs)
+
+    return Grid(shape, find)
+
+
+class _Files:
+    """Those of an array's chunks or shards, in a folder."""
+
+    def __init__(self, path: Path, array: Any) -> None:
+        self._path, self._array, self._real_folder = path, array, lru_cache(1024)(os.path.realpath)
+
+    def of(self, numbers: Numbers) -> File | None:
+        key = self._array.metadata.encode_chunk_key(numbers)
+        folder, name = os.path.split(os.path.join(self._path, self._array.path, key))
         try:
-            found = os.lstat(real := os.path.join(real_folder(folder), name))
+            found = os.lstat(real := os.path.join(self._real_folder(folder), name))
         except FileNotFoundError:
             return None
         if stat.S_ISLNK(found.st_mode):
@@ -43,16 +72,28 @@ def grid(path: Path, variable: Variable) -> Grid:
             raise UnfitError(f"{real!r} is empty, or no plain file")
         return File.at(real, found)
 
-    steps = metadata["codecs"] if array.metadata.zarr_format == 3 else _steps_of_2(array)
-    if [it["name"] for it in steps] == ["sharding_indexed"]:
-        return _sharded(array.shards, steps[0]["configuration"], dtype, file_of)
-    shape, codecs = tuple(array.chunks), _codecs(steps, dtype)
+    def read(self, file: File | Object, start: int, size: int) -> bytes:
+        with open(file.path, "rb") as opened:
+            opened.seek(start)
+            return opened.read(size)
 
-    def find(numbers: Numbers) -> Stored | None:
-        file = file_of(numbers)
-        return file and Stored(file, 0, file.size, shape, codecs)
 
-    return Grid(shape, find)
+class _Objects:
+    """Those on S3, as the store's listing has them."""
+
+    def __init__(self, array: Any) -> None:
+        self._array, self._store = array, array.store
+
+    def of(self, numbers: Numbers) -> Object | None:
+        key = posixpath.join(self._array.path, self._array.metadata.encode_chunk_key(numbers))
+        found: Object | None = self._store.object(key)
+        if found and not found.size:
+            raise UnfitError(f"{found.path!r} is empty")
+        return found
+
+    def read(self, file: File | Object, start: int, size: int) -> bytes:
+        key = file.path.removeprefix(f"{self._store.path}/")
+        return bytes(self._store.read(key, max(0, start), start + size))
 
 
 def _steps_of_2(array: Any) -> Steps:
@@ -85,7 +126,7 @@ def _sharded(
     shard: Sequence[int],
     options: Mapping[str, Any],
     dtype: np.dtype[Any],
-    file_of: Callable[[Numbers], File | None],
+    files: _Files | _Objects,
 ) -> Grid:
     shape, codecs = tuple(options["chunk_shape"]), _codecs(options["codecs"], dtype)
     counts = [outer // inner for outer, inner in zip(shard, shape, strict=True)]
@@ -95,15 +136,16 @@ def _sharded(
     size = 16 * math.prod(counts) + 4 * len(of_index)
 
     @lru_cache(_OPEN_SHARDS)
-    def index_of(numbers: Numbers) -> tuple[File, NDArray[np.uint64]] | None:
-        if (file := file_of(numbers)) is None:
+    def index_of(numbers: Numbers) -> tuple[File | Object, NDArray[np.uint64]] | None:
+        if (file := files.of(numbers)) is None:
             return None
         try:
-            with open(file.path, "rb") as opened:
-                opened.seek(0 if options.get("index_location") == "start" else file.size - size)
-                raw = opened.read(size)
+            start = 0 if options.get("index_location") == "start" else file.size - size
+            raw = files.read(file, start, size)
             raw = numcodecs.CRC32C(location="end").decode(raw) if of_index else raw
             return file, np.frombuffer(raw, "<u8").reshape(*counts, 2)
+        except S3Error:
+            raise
         except (OSError, RuntimeError, ValueError) as error:
             raise UnfitError(f"the index of {file.path!r} cannot be read: {error}") from None
 
