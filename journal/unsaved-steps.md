@@ -78,10 +78,24 @@ Not measured by themselves: the holds that ride on the round, and leaving memory
 | Id | | |
 |---|---|---|
 | UNS1 | A rank's child read the last save in silence, unless the job was restartable. | Only a guard knew of the step, and such a child has none. The node now looks among a program's ancestors for a rank, while that user has unsaved steps there. |
-| UNS4 | `len(a)` left out unsaved appends, so a row that was numbered by it depended on where the saves fell. | Ranks tell each other once which arrays they have appended to. Such a length, or a range that depends on it, raises. A worker's appends are not told, which is UNS6. The node sees every append, so `StepNews` should carry them, and the node should refuse such a length to any process of the job. |
+| UNS4 | `len(a)` left out unsaved appends, so a row that was numbered by it depended on where the saves fell. | Such a length, or a range that depends on it, raises. At first the ranks told each other which arrays they had appended to, which led to UNS6. |
+| UNS6 | The same, if a rank's worker had appended, or a worker asked. | See below. |
 | UNS2 | The documents said that `--restart-every` counts committed steps. | It counts saves, as they now say. A run that never restarts still does not say so. |
 | UNS3 | Two jobs that lock rows in another order deadlock. | Open. The ranges must stay locked, and a rank that waits is inside a step, where no save can be made. The message now says why. |
 | UNS5 | Reading a series costs a call for each unsaved step. | Open. One call for each node would take out most of it. |
+
+### One rule for what the job may not read
+
+UNS1, UNS4 and UNS6 were three siblings, because the rule lay in each process's guard, which knows only what that process has done. It is now the node's alone (`gateway/teams/caller.rs`).
+
+- The node sees every append end. The arrays ride on the round that ends the step, beside the layers. The ranks' allgather is gone, and so is the extra call before each of a rank's outside reads.
+- A begin carries what the process knows of itself: its open step, and whether it is in `repeatable()`. For `len`, a nameless snapshot or a C handle, one local call asks which arrays the job has lengthened.
+  A snapshot and a handle keep the answer, since their lengths are of that moment too.
+- A process is of the job if it names the open step, or if it or an ancestor is a rank. Under `hidepid` the node cannot see ancestors, and in a pid namespace of its own the process cannot.
+  So the process tells its own view when it connects, as digests of pids and start times, and either view suffices. A variable in the environment would have missed workers that were started before `saltpan.team()`.
+
+The remainder is a process that no rank has started and that reads without `step.batch`. It makes the very calls of a notebook that watches the job, which must be answered.
+Listings such as `saltpan ls` also show the last save's shapes.
 
 ## Checks
 

@@ -6,7 +6,7 @@ import contextlib
 import grp
 import pwd
 import weakref
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from datetime import UTC, datetime
 from types import SimpleNamespace
 from typing import Any, ClassVar, Generic, TypeVar, cast
@@ -28,11 +28,15 @@ class Pin:
     Attributes:
         place: After how many loops a job took it, if a restart must find the same bytes in it.
         nodes: Its arrays and groups by name, if it has a place.
+        lengthened: The ids of the arrays to which the job's unsaved steps had appended by then.
     """
 
-    def __init__(self, version: int, held: _native.Pin | None = None) -> None:
+    def __init__(
+        self, version: int, held: _native.Pin | None = None, lengthened: Iterable[int] = ()
+    ) -> None:
         self.version = version
         self.held = held
+        self.lengthened = tuple(lengthened)
         self.place = _native.note_pin(version) if held else None
         self.nodes: dict[str, _native.ArrayInfo | _native.GroupInfo] = {}
 
@@ -45,15 +49,15 @@ class Pin:
     def __reduce__(self) -> tuple[Any, ...]:
         if self.held:
             keep_while_submitted(self)
-        return _kept_elsewhere, (self.version, self.place)
+        return _kept_elsewhere, (self.version, self.place, self.lengthened)
 
 
 watched_pins: weakref.WeakSet[Pin] = weakref.WeakSet()
 
 
-def _kept_elsewhere(version: int, place: int | None = None) -> Pin:
+def _kept_elsewhere(version: int, place: int | None = None, lengthened: Iterable[int] = ()) -> Pin:
     """A copy of a pin, whose reads a job watches as it does the original's."""
-    pin = Pin(version)
+    pin = Pin(version, None, lengthened)
     pin.place = place
     if place is not None:
         _native.note_pin(version)

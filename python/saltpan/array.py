@@ -68,9 +68,16 @@ class Array(Node[_native.ArrayInfo]):
     def shape(self) -> tuple[int, ...]:
         """Its newest shape: appends grow axis 0. In a snapshot, the shape that it had then."""
         shape = tuple(self._describe().shape)
+        self._check_length_is_saved()
         pin = (self._pin.version, self._pin.place) if self._pin else None
         _native.admit_length_read(self._id, self.name, shape[0] if shape else 0, pin)
         return shape
+
+    def _check_length_is_saved(self) -> None:
+        """Raises `NotRepeatable` if the length lacks rows of this process's job's unsaved steps."""
+        lengthened = self._pin.lengthened if self._pin else self._client._connection().lengthened()
+        if self._id in lengthened:
+            _native.refuse_unsaved_length(self.name)
 
     @property
     def size(self) -> int:

@@ -366,7 +366,8 @@ class Pool(Client):
         listing, held = self._connection().pin_tree(name, reach == "around", chooser)
         if not (listing.arrays or listing.groups):
             raise NotFound(f"there are no arrays under {name!r}; see `saltpan ls`")
-        return Snapshot(self, None, Pin(listing.version, held), listing)
+        pin = Pin(listing.version, held, self._connection().lengthened())
+        return Snapshot(self, None, pin, listing)
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:
         """Keep the newest version of all that is at `prefix` until the snapshot is deleted."""

@@ -30,6 +30,39 @@ COUNTING = """
         if step.number == 4:
             wait_for(sys.argv[1])
 """
+ASKING = """
+import saltpan
+from saltpan import _dataset
+
+pool = saltpan.connect()
+
+def append(batch):
+    with pool.transaction(pool.open("d/a").append(1), batch=batch) as (row,):
+        row[:] = 1
+
+def lengths(batch):
+    a, found = pool.open("d/a"), set()
+    def in_step(declared):
+        with pool.transaction(declared, batch=batch) as (x,):
+            return len(x)
+    for ask in [
+        lambda: len(a),
+        lambda: len(a[:]),
+        lambda: in_step(a.read()),
+        lambda: len(pool.snapshot("d")["d/a"]),
+        lambda: len(pool.snapshot("d")["d/a"][:]),
+        lambda: _dataset.read(pool.snapshot("d"), "d").variables[0].shape[0],
+    ]:
+        try:
+            found.add(ask())
+        except saltpan.NotRepeatable:
+            found.add(None)
+    return found
+
+def saved_length():
+    with saltpan.repeatable():
+        return len(pool.open("d/a"))
+"""
 
 
 def hear_steps(job, count):
@@ -356,8 +389,8 @@ def test_nothing_depends_in_silence_on_rows_that_are_not_saved(stand_ins, pool):
         job.finish()
 
 
-@pytest.mark.open_bug("UNS6", raises=AssertionError)
 def test_nor_on_rows_that_a_worker_has_appended(stand_ins, pool):
+    """UNS6."""
     code = """
         import multiprocessing
         a = pool.create("a", 1, "i8")
@@ -375,6 +408,32 @@ def test_nor_on_rows_that_a_worker_has_appended(stand_ins, pool):
             assert worker.exitcode == 0
     """
     with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+
+
+@pytest.mark.parametrize("restarts", [False, True], ids=["plain", "restartable"])
+def test_no_process_of_the_job_is_given_such_a_length(stand_ins, pool, restarts, tmp_path):
+    """UNS6. One rank's worker appends, and the other rank and both workers ask in every way."""
+    (tmp_path / "asking.py").write_text(ASKING)
+    code = f"""
+        import multiprocessing
+        sys.path.insert(0, {str(tmp_path)!r})
+        from asking import append, lengths, saved_length
+        team.declare_restartable()
+        a = pool.create("d/a", 1, "i8")
+        with team.repeatable():
+            before = pool.snapshot("d")
+        with multiprocessing.get_context("spawn").Pool(1) as worker:
+            for step in team.steps(4, save_every=2):
+                expected = {{None if step.number % 2 else step.number + 1}}
+                assert lengths(step.batch) == expected == worker.apply(lengths, [step.batch])
+                assert saved_length() == worker.apply(saved_length) == step.number // 2 * 2 + 1
+                assert len(before["d/a"]) == len(before["d/a"][:]) == 1
+                if team.rank == 1:
+                    worker.apply(append, [step.batch])
+        assert len(a) == 5
+    """
+    with (restartable if restarts else launched)(stand_ins, 2, python(code)) as job:
         job.finish()
 
 

@@ -86,6 +86,21 @@ def test_views_and_allocations_keep_within_their_jobs_memory_limit(public_dir, w
 
 
 @needs_root
+def test_under_hidepid_a_ranks_child_does_not_read_the_last_save(public_dir):
+    code = """
+        import subprocess, sys
+        u, read = pool.create("u", 8, "i8"), "import saltpan; saltpan.connect().open('u')[0]"
+        for step in saltpan.team().steps(3, save_every=2):
+            child = subprocess.run([sys.executable, "-c", read], capture_output=True, text=True)
+            assert ("NotRepeatable" in child.stderr) == (step.number == 1) == child.returncode
+            with step.transaction(u.update()) as (y,):
+                y += 1
+    """
+    with real_node(public_dir, *HIDING) as env, start(env, code) as program:
+        program.finish()
+
+
+@needs_root
 def test_a_jobs_memory_limit_does_not_unmap_what_it_only_reads(public_dir):
     """The node is charged for its cache, and the job is not."""
     write = """

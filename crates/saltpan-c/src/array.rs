@@ -4,6 +4,7 @@ use std::ffi::{CString, c_char, c_int, c_uint};
 use std::ptr::null;
 
 use saltpan_client::Pool;
+use saltpan_proto::team::unsaved_length;
 use saltpan_proto::{ArrayInfo, ArraySpec, Error, ErrorKind, Result, check_not_staged};
 
 use crate::argument::{Out, give_shape, items, required, text, unsigned};
@@ -16,11 +17,14 @@ pub const EXIST_OK: c_uint = 2;
 pub struct Array {
     pub info: ArrayInfo,
     dtype: CString,
+    /// Its shape lacks rows that the job's unsaved steps had appended when it was opened.
+    is_lengthened: bool,
 }
 
 impl Array {
-    fn handle(info: ArrayInfo) -> Box<Self> {
-        Box::new(Self { dtype: c_string(&checked_dtype(&info.spec)), info })
+    fn handle(pool: &Pool, info: ArrayInfo) -> Result<Box<Self>> {
+        let is_lengthened = pool.lengthened()?.contains(&info.id);
+        Ok(Box::new(Self { dtype: c_string(&checked_dtype(&info.spec)), is_lengthened, info }))
     }
 }
 
@@ -132,7 +136,7 @@ unsafe extern "C" fn saltpan_create_filled(
             }
             created => created,
         };
-        array.write(Array::handle(info?));
+        array.write(Array::handle(pool, info?)?);
         Ok(())
     })
 }
@@ -147,7 +151,7 @@ unsafe extern "C" fn saltpan_open(
         // SAFETY: the header's contract.
         let (name, pool) = (unsafe { text(name, "name") }?, required(pool, "pool")?);
         saltpan_team::note_lookup(pool, name);
-        required(array, "array")?.write(Array::handle(pool.open(name)?));
+        required(array, "array")?.write(Array::handle(pool, pool.open(name)?)?);
         Ok(())
     })
 }
@@ -164,8 +168,11 @@ unsafe extern "C" fn saltpan_shape(
     shape: *mut i64,
 ) -> c_int {
     status(|| {
-        let info = &required(array, "array")?.info;
+        let Array { info, is_lengthened, .. } = required(array, "array")?;
         if !shape.is_null() {
+            if *is_lengthened {
+                return Err(unsaved_length(&info.spec.name));
+            }
             let (array, rows) = ((info.id, &*info.spec.name), info.spec.shape.first());
             saltpan_team::admit_length_read(array, rows.map_or(0, |it| *it), (None, None))?;
         }

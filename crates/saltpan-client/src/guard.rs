@@ -5,6 +5,8 @@
 use std::cell::Cell;
 use std::sync::OnceLock;
 
+use saltpan_proto::team::Standing;
+
 use crate::{ArraySpec, CatalogChange, Error, Expected, PoolId, Result, Revision, TxnId};
 
 pub(crate) static GUARD: OnceLock<&'static dyn Guard> = OnceLock::new();
@@ -44,6 +46,11 @@ pub trait Guard: Sync {
         error
     }
 
+    /// What the process knows of its place in a job.
+    fn standing(&self) -> Standing {
+        Standing::default()
+    }
+
     /// Whether other processes of a job may make the same arrays and groups as this one.
     fn is_job(&self) -> bool {
         false
@@ -61,6 +68,11 @@ impl Guard for Unguarded {}
 
 pub(crate) fn guard() -> &'static dyn Guard {
     GUARD.get().copied().unwrap_or(&Unguarded)
+}
+
+/// What this thread tells its node with a read.
+pub(crate) fn standing() -> Standing {
+    if is_exempt() { Standing::EXEMPT } else { guard().standing() }
 }
 
 /// Runs saltpan's own bookkeeping, which a guard does not count as the program's changes.

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use saltpan_proto::lineage::lineage;
 use saltpan_proto::local::ToNode;
 
 const PLAIN: [&str; 8] = ["-m", "-u", "-um", "-B", "-I", "-O", "-OO", "--vanilla"];
@@ -14,7 +15,15 @@ pub(crate) fn message() -> ToNode {
     let of_memory = |line: &&str| matches!(line.split(':').nth(1), Some("" | "memory"));
     let cgroups = Vec::from_iter(cgroups.lines().filter(of_memory)).join("\n");
     let attempt = crate::launcher::fence().map(|(_, attempt, _)| attempt);
-    ToNode::Identify { job, command: command(&String::from_utf8_lossy(&line)), cgroups, attempt }
+    let lineage = lineage("self", |path| std::fs::read(path).ok());
+    let lineage = lineage.iter().map(|it| it.digest).collect();
+    ToNode::Identify {
+        job,
+        command: command(&String::from_utf8_lossy(&line)),
+        cgroups,
+        attempt,
+        lineage,
+    }
 }
 
 /// The program, and an interpreter's script or module. Other arguments may be secrets, and every

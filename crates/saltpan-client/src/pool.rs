@@ -1,5 +1,6 @@
 //! The pool, as a program sees it through its own node.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
-use saltpan_proto::team::TeamCall;
+use saltpan_proto::team::{TeamCall, TeamReply};
 use saltpan_proto::{ArrayListing, Reason};
 
 use crate::catalog::apply_umask;
@@ -294,16 +295,13 @@ impl Pool {
         unpack!(self.call(Call::Written { array, index })?, Reply::Written(answer) => answer)
     }
 
-    /// For a process of a job, before a begin that is no part of the open `step`: fails if that would miss
-    /// what unsaved steps have written.
-    pub fn check_saved(
-        &self,
-        step: TxnId,
-        ranges: &[(Declared, Hints)],
-        at: Option<Version>,
-    ) -> Result<()> {
-        let ranges = ranges.iter().map(|(declared, _)| declared.clone()).collect();
-        self.call(Call::Team(TeamCall::CheckSaved { step, ranges, at })).map(drop)
+    /// The arrays whose newest lengths this process must not use: unsaved steps of its job have appended
+    /// to them. Whoever gives the program such a length fails with [`saltpan_proto::team::unsaved_length`].
+    pub fn lengthened(&self) -> Result<BTreeSet<ArrayId>> {
+        match self.call(Call::Team(TeamCall::Lengthened(crate::guard::standing())))? {
+            Reply::Team(TeamReply::Lengthened(arrays)) => Ok(arrays),
+            other => Err(unexpected(&other)),
+        }
     }
 
     /// Begins a transaction: takes all of its locks at once, and pins one version for all ranges.
@@ -338,6 +336,7 @@ impl Pool {
             thread: thread_id(),
             batch: options.batch,
             may_defer_lock: options.may_defer_lock,
+            standing: crate::guard::standing(),
         };
         match session.link.call(call, patience_for(options.timeout))? {
             Reply::Begun { id, version, ranges: opened } if opened.len() == ranges.len() => {

@@ -276,11 +276,6 @@ impl Engine {
         UnsavedSteps::open(&self.0, uid, batch, version)
     }
 
-    /// Fails if a request, which is no part of the open `step`, would miss what earlier unsaved ones wrote.
-    pub async fn check_saved(&self, step: TxnId, request: BeginRequest) -> Result<()> {
-        unsaved::check_saved(&self.0, step, request).await
-    }
-
     /// The memory that the writes of unsaved steps take.
     pub fn unsaved_bytes(&self) -> u64 {
         self.0.residents.bytes()

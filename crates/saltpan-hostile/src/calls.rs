@@ -27,6 +27,7 @@ impl Begin {
         let Self { at, timeout_ms, thread, hints, batch, may_defer_lock } = self;
         let ranges = ranges.into_iter().map(|(array, intent)| (Declared { array, intent }, hints));
         Call::Begin {
+            standing: Default::default(),
             may_defer_lock,
             txn,
             ranges: ranges.collect(),

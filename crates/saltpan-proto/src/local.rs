@@ -165,7 +165,14 @@ pub enum ToNode {
     Stalled { us: u64 },
     /// The scheduler's id for the program's job, if it has one, and its command. Said once. `cgroups`
     /// has the lines of its `/proc/self/cgroup` that bear on memory, which `hidepid` keeps from the node.
-    Identify { job: Option<String>, command: String, cgroups: String, attempt: Option<JobAttempt> },
+    /// So does it the `lineage`: a digest of its pid and start time, then its parent's, and so on.
+    Identify {
+        job: Option<String>,
+        command: String,
+        cgroups: String,
+        attempt: Option<JobAttempt>,
+        lineage: Vec<u64>,
+    },
     /// Lowers what [`Call::ClaimHeap`] has claimed.
     LowerHeapClaim { private_bytes: u64 },
     /// Whether it has large views whose stores an end call will have to send.
@@ -208,6 +215,7 @@ pub enum Call {
         batch: Option<TxnId>,
         /// If it is one small write, its commit may take its lock, or else be refused.
         may_defer_lock: bool,
+        standing: crate::team::Standing,
     },
     /// Opens a batch, which is then a transaction with no ranges. Answers `Begun`.
     BeginBatch { txn: Handle, thread: u64 },

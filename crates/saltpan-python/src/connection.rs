@@ -98,6 +98,10 @@ impl Connection {
         waiting(py, || self.pool.open(name)).map(Into::into)
     }
 
+    fn lengthened(&self, py: Python<'_>) -> PyResult<Vec<u64>> {
+        Ok(waiting(py, || self.pool.lengthened())?.iter().map(|it| it.0).collect())
+    }
+
     fn open_group(&self, py: Python<'_>, name: &str) -> PyResult<GroupInfo> {
         waiting(py, || self.pool.open_group(name)).map(Into::into)
     }

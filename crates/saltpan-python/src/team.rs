@@ -176,6 +176,12 @@ pub fn admit_length_read(
     finishing(py, || team::admit_length_read((ArrayId(array), name), rows, pin))
 }
 
+/// Raises, for an array that `Connection.lengthened` has named.
+#[pyfunction]
+pub fn refuse_unsaved_length(py: Python<'_>, name: &str) -> PyResult<()> {
+    finishing(py, || Err(saltpan_proto::team::unsaved_length(name)))
+}
+
 /// The program looks up a key of its state that a step has set, or that has no value.
 #[pyfunction]
 pub fn admit_key_read(py: Python<'_>, key: &str, is_set: bool) -> PyResult<bool> {

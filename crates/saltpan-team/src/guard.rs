@@ -11,13 +11,12 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use saltpan_client::guard::{Guard, is_exempt};
-use saltpan_proto::directory::SeenLength;
-use saltpan_proto::team::{Note, TeamCall};
+use saltpan_proto::team::{Leave, Note, Standing, TeamCall};
 
 use crate::fence::Fence;
 use crate::inputs::Aspect;
 use crate::rules::rules;
-use crate::{environment, file_log, inputs, overtaking, pins, targets, unsaved_appends};
+use crate::{environment, file_log, inputs, overtaking, pins, targets};
 use saltpan_client::process::PerProcess;
 use saltpan_client::rank::Seat;
 use saltpan_client::{
@@ -211,9 +210,6 @@ pub fn admit_length_read(
     (at, place): (Option<Version>, Option<u64>),
 ) -> Result<()> {
     let what = || format!("the length of the array {name:?}");
-    if at.is_none() && !is_repeatable() {
-        unsaved_appends::check_length(array, name)?;
-    }
     if at.is_none() && may_restart() {
         admit_read(&what())?;
     }
@@ -351,7 +347,6 @@ fn begin(
     let writes = ranges.iter().any(|(range, _)| range.intent.writes());
     if options.batch.is_some_and(is_of_step) {
         let txn = call(options).map_err(explain)?;
-        check_lengths(ranges, &txn)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
             targets::note_use(opened, range.intent.writes())?;
@@ -359,18 +354,11 @@ fn begin(
         }
         return Ok(txn);
     }
-    let step = TxnId::of_unsaved_step(open_step());
-    if step.is_unsaved() && !is_exempt() && !options.batch.is_some_and(TxnId::is_unsaved) {
-        pool.check_saved(step, ranges, options.at).map_err(report)?;
-    }
     if !writes {
         if options.at.is_none() {
             admit_read("an array")?;
         }
         let txn = call(options).map_err(report)?;
-        if options.at.is_none() {
-            check_lengths(ranges, &txn)?;
-        }
         if watches_reads(options.at) {
             for (position, ((range, _), opened)) in ranges.iter().zip(txn.ranges()).enumerate() {
                 if let (None, Intent::Read(index)) = (options.at, &range.intent) {
@@ -399,25 +387,6 @@ fn begin(
         }
     }
     Ok(txn)
-}
-
-/// Notes the appends of an unsaved step, and fails if a range would be another one with such rows.
-fn check_lengths(ranges: &[(Declared, Hints)], txn: &Transaction) -> Result<()> {
-    if !TxnId::of_unsaved_step(open_step()).is_unsaved() || is_exempt() {
-        return Ok(());
-    }
-    for ((Declared { array, intent }, _), opened) in ranges.iter().zip(txn.ranges()) {
-        let spec = &opened.array.spec;
-        match intent {
-            Intent::Append(_) => unsaved_appends::note(*array),
-            Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
-                if !is_repeatable() && SeenLength::of(*array, &spec.shape, index).is_some() {
-                    unsaved_appends::check_length(*array, &spec.name)?;
-                }
-            }
-        }
-    }
-    Ok(())
 }
 
 /// Makes the commit of a transaction or a batch conditional on the job's record.
@@ -482,6 +451,13 @@ impl Guard for JobGuard {
 
     fn explain(&self, error: Error) -> Error {
         report(error)
+    }
+
+    fn standing(&self) -> Standing {
+        let step = Some(TxnId::of_unsaved_step(open_step())).filter(|it| it.is_unsaved());
+        let has_leave = is_repeatable() || !is_rank() && environment::is_repeatable();
+        let leave = if has_leave { Leave::Lengths } else { Leave::Nothing };
+        Standing { step, is_rank: is_rank(), leave }
     }
 
     fn is_job(&self) -> bool {

@@ -37,7 +37,6 @@ mod targets;
 mod trail;
 mod undo;
 mod unsaved;
-mod unsaved_appends;
 
 use std::sync::{Mutex, MutexGuard, TryLockError};
 

@@ -7,11 +7,10 @@ use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
 
 use saltpan_client::{Error, Result, TxnId};
-use saltpan_proto::team::{Op, Pass, Verdict};
+use saltpan_proto::team::{Pass, Verdict};
 
 use crate::channel::Channel;
 use crate::steps::Step;
-use crate::unsaved_appends;
 
 /// Which of a loop's steps are saved, besides the last and one that a drain asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -63,12 +62,6 @@ pub(crate) struct Interval {
     pub finishes: Option<bool>,
 }
 
-impl Drop for Interval {
-    fn drop(&mut self) {
-        unsaved_appends::clear();
-    }
-}
-
 impl Interval {
     pub fn of(verdict: Verdict) -> Option<Self> {
         let batch = verdict.unsaved_from.and(verdict.batch)?;
@@ -90,24 +83,14 @@ impl Interval {
         let pass =
             Pass { step: self.passed, next_saves: every.saves(open.number + 1, count), may_move };
         let is_due = matches!(every, SaveEvery::Time(period) if self.began.elapsed() >= period);
-        let appended = unsaved_appends::untold();
-        let words = [
-            finishes.then_some(Pass::FINISH),
-            (is_due && channel.rank == 0).then_some(Pass::SAVE),
-            (!appended.is_empty()).then_some(Pass::APPENDED),
-        ];
+        let words =
+            [finishes.then_some(Pass::FINISH), (is_due && channel.rank == 0).then_some(Pass::SAVE)];
         let result = channel.pass(pass, &Vec::from_iter(words.into_iter().flatten()))?;
         if let Some(failure) = result.news.failure {
             return Err(*failure);
         } else if open.saves || Pass::finishes(&result) {
             self.finishes = Some(Pass::finishes(&result));
             return Ok(None);
-        }
-        if Pass::has(&result, Pass::APPENDED) {
-            channel
-                .exchange(Op::Allgather, &appended)?
-                .values()
-                .for_each(|it| unsaved_appends::hear(it));
         }
         self.passed += 1;
         Ok(Some(self.step(open.number + 1, pass.next_saves(&result))))

@@ -57,6 +57,7 @@ fn read_rows(
     let rows = span.start / row_bytes..span.end.div_ceil(row_bytes);
     let index = Index(vec![Axis::range(rows.start as i64, rows.end as i64)]);
     let begin = Call::Begin {
+        standing: saltpan_proto::team::Standing::EXEMPT,
         txn: txn.handle,
         ranges: vec![(Declared { array: array.id, intent: Intent::Read(index) }, Hints::default())],
         at: Some(version),

@@ -8,6 +8,7 @@ use futures::{FutureExt, future};
 use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Claim, Handle, Hints, ReadRange, Reply};
+use saltpan_proto::team::Standing;
 use saltpan_proto::{Declared, Intent, Reason, Result, TxnId, Version, check_ranges};
 
 use super::range::{OpenRange, RangeUse};
@@ -16,13 +17,14 @@ use super::state::Session;
 use super::transaction::{FORGOTTEN, PendingTxn};
 use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
 use super::writing;
+use crate::teams::OwnSteps;
 
 pub(super) fn begin(
     session: Arc<Session>,
     handle: Handle,
     ranges: Vec<(Declared, Hints)>,
     (at, batch, may_defer_lock): (Option<Version>, Option<TxnId>, bool),
-    thread: u64,
+    (thread, standing): (u64, Standing),
     lock_wait_ms: Option<u64>,
 ) -> Result<Work> {
     // First, since a call that can never succeed must not be told to wait for room.
@@ -46,13 +48,18 @@ pub(super) fn begin(
     let abandoned = session.transactions.after_abandoned();
     let work = async move {
         abandoned.await;
-        if !batch.is_some_and(TxnId::is_unsaved) {
-            for steps in session.gateway.teams.unsaved_above(session.user.uid, session.pid) {
-                Box::pin(steps.check_saved(read.clone())).await?;
-            }
+        let caller = (session.user.uid, &session.caller);
+        let steps = OwnSteps::find(&session.gateway.teams, caller, standing, batch);
+        let checked = (!steps.is_empty()).then(|| read.clone());
+        if let Some(request) = &checked {
+            Box::pin(steps.check_bytes(request)).await?;
         }
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
+        if let Some(Err(error)) = checked.map(|it| steps.check_lengths(&it, txn.ranges())) {
+            Box::pin(txn.abort()).await;
+            return Err(error);
+        }
         let _admitted = session.gateway.restart.admit_begun().await;
         open(&session, session.pid, reservation, txn, &uses)
     };

@@ -64,8 +64,15 @@ pub(super) fn start(
         _ => None,
     };
     let started = match call {
-        Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock } => {
-            beginning::begin(shared, txn, ranges, (at, batch, may_defer_lock), thread, timeout_ms)
+        Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock, standing } => {
+            beginning::begin(
+                shared,
+                txn,
+                ranges,
+                (at, batch, may_defer_lock),
+                (thread, standing),
+                timeout_ms,
+            )
         }
         Call::BeginBatch { txn, thread } => beginning::begin_batch(shared, txn, thread, None),
         Call::AdoptBatch { txn, batch, thread } => {
@@ -199,7 +206,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Outcome { id } => engine.outcome(user, id).await.map(Reply::Outcome),
         Call::Team(call) => session
             .seat
-            .call(&session.gateway.teams, (user, session.pid, &session.share), call)
+            .call(&session.gateway.teams, (user, &session.caller, &session.share), call)
             .await
             .map(Reply::Team),
         Call::Account => Ok(Reply::Account(session.account.read())),

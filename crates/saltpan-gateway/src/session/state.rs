@@ -29,7 +29,7 @@ use crate::jobs::Enrolment;
 use crate::programs::{Attachment, Program};
 use crate::shared_memory::{Arena, Slot, Workspace};
 use crate::slots::{Exposure, SlotReservation, UserMappings};
-use crate::teams::Seat;
+use crate::teams::{Caller, Seat};
 use crate::tiers::WholeBlocks;
 
 /// How long a call waits for its user's programs to give slots back.
@@ -60,6 +60,7 @@ pub(super) struct Session {
     pub tickets: Tickets,
     pub passing: PassingSnapshots,
     pub seat: Seat,
+    pub caller: Caller,
     pub transactions: Transactions,
     /// What the program is told unasked: at most one message for each transaction.
     pub notices: OnceLock<UnboundedSender<ToProgram>>,
@@ -106,6 +107,7 @@ impl Session {
             tickets: Tickets::default(),
             passing: PassingSnapshots::default(),
             seat: Seat::default(),
+            caller: Caller::new(pid),
             transactions: Transactions::new(share.clone()),
             charge: Mutex::new(share.open()),
             waiting: tokio::sync::Mutex::default(),

@@ -6,6 +6,7 @@
 //! reaches the directory's log. A node that stops cleanly hands its teams to its next process.
 
 mod board;
+mod caller;
 mod meeting;
 mod messages;
 mod peers;
@@ -21,12 +22,13 @@ use std::sync::{Arc, Weak};
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
-use saltpan_engine::{Engine, UnsavedSteps};
+use saltpan_engine::Engine;
 use saltpan_proto::Result;
 use saltpan_proto::team::{Break, TeamSpec};
 use saltpan_runtime::{Handler, Message, Service};
 
 use self::board::Boards;
+pub(crate) use self::caller::{Caller, OwnSteps};
 use self::meeting::Meetings;
 use self::messages::{Request, Response, TeamId};
 use self::peers::Peers;
@@ -81,12 +83,9 @@ impl Teams {
         join_all(all().iter().map(|held| held.0.hand_over())).await.into_iter().flatten().collect()
     }
 
-    /// The unsaved steps of the jobs whose ranks have started this process. A rank's own guard looks after it.
-    pub fn unsaved_above(&self, uid: u32, pid: u32) -> Vec<Arc<UnsavedSteps>> {
-        let own = |(id, held): (&TeamId, &Weak<Held>)| held.upgrade().filter(|_| id.uid == uid);
-        let teams = Vec::from_iter(self.by_id.lock().iter().filter_map(own));
-        let ancestors = std::cell::LazyCell::new(|| unsaved::ancestors(pid));
-        teams.iter().filter_map(|held| held.0.unsaved.of_descendant(&ancestors)).collect()
+    fn of_user(&self, uid: u32) -> Vec<Arc<Held>> {
+        let own = |(id, held): (&TeamId, &Weak<Held>)| (id.uid == uid).then(|| held.upgrade())?;
+        self.by_id.lock().iter().filter_map(own).collect()
     }
 
     /// The memory in which this node's ranks of a user's team meet.

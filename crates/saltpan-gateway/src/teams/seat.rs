@@ -4,17 +4,15 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use saltpan_engine::BeginRequest;
-use saltpan_proto::directory::LockOwner;
 use saltpan_proto::team::{
     Break, MAX_RANKS, MAX_TEXT_BYTES, Op, Part, TeamCall, TeamReply, TeamSpec,
 };
-use saltpan_proto::{Error, Result, User, check_ranges};
+use saltpan_proto::{Error, Result, User};
 
 use super::board;
 use super::messages::{PostRequest, Request, TeamId};
 use super::team::Team;
-use super::{Held, Teams};
+use super::{Caller, Held, OwnSteps, Teams};
 use crate::admission::{Charge, UserShare};
 
 /// An announcement may hold an error's message.
@@ -59,7 +57,7 @@ impl Seat {
     pub async fn call(
         &self,
         teams: &Teams,
-        (user, pid, share): (&User, u32, &Arc<UserShare>),
+        (user, caller, share): (&User, &Caller, &Arc<UserShare>),
         call: TeamCall,
     ) -> Result<TeamReply> {
         let uid = user.uid;
@@ -69,7 +67,7 @@ impl Seat {
                     // The rank asks the next process.
                     std::future::pending::<()>().await;
                 }
-                self.rank(teams)?.0.unsaved.note_rank(pid);
+                self.rank(teams)?.0.unsaved.note_rank(caller);
                 Ok(TeamReply::Done)
             }
             TeamCall::Return { team, rank } => {
@@ -77,7 +75,7 @@ impl Seat {
                 let held = teams.find(&checked(uid, team)?);
                 let held = held.filter(|held| seat.is_none() && held.0.welcome_back(rank));
                 let held = held.ok_or(Break::NodeLost(teams.peers.0.node()))?;
-                held.0.unsaved.note_rank(pid);
+                held.0.unsaved.note_rank(caller);
                 *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
                 Ok(TeamReply::Done)
             }
@@ -97,7 +95,7 @@ impl Seat {
                     Op::Announce if rank == 0 => Some(MAX_ANNOUNCEMENT_BYTES),
                     Op::Announce | Op::Barrier => None,
                     Op::Broadcast { root } if root != rank => None,
-                    Op::Pass(_) => Some(3),
+                    Op::Pass(_) => Some(2),
                     _ => Some(limits.of(op)),
                 };
                 if partial.as_ref().is_some_and(|it| !it.is_within(most_bytes)) {
@@ -112,14 +110,11 @@ impl Seat {
                 Ok(TeamReply::Round(result))
             }
             TeamCall::Save => {
-                self.rank(teams)?.0.unsaved.save(user, pid).await.map(|()| TeamReply::Done)
+                self.rank(teams)?.0.unsaved.save(user, caller.pid).await.map(|()| TeamReply::Done)
             }
-            TeamCall::CheckSaved { step, ranges, at } => {
-                check_ranges(ranges.iter())?;
-                let (user, owner) = (user.clone(), LockOwner { pid, thread: 0 });
-                let request =
-                    BeginRequest { user, owner, ranges, at, batch: None, may_defer_lock: false };
-                teams.peers.0.check_saved(step, request).await.map(|()| TeamReply::Done)
+            TeamCall::Lengthened(standing) => {
+                let steps = OwnSteps::find(teams, (uid, caller), standing, None);
+                Ok(TeamReply::Lengthened(steps.lengthened(None)))
             }
             TeamCall::Note(note) => Ok(self.rank(teams)?.0.note(note).map(|()| TeamReply::Done)?),
             TeamCall::Follow { team, exited } => {

@@ -1,6 +1,5 @@
 //! A team's unsaved steps on this node, as its rounds drive them.
 
-use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -9,38 +8,28 @@ use saltpan_engine::{Engine, UnsavedSteps};
 use saltpan_proto::team::{Pass, RoundResult, StepNews, Verdict};
 use saltpan_proto::{Error, Result, User};
 
-const MOST_ANCESTORS: usize = 64;
+use super::caller::{Caller, Kin};
 
 #[derive(Default)]
 pub(super) struct Unsaved {
     /// None while the open step is an ordinary batch, and if the node has restarted since the last save.
     steps: Mutex<Option<Arc<UnsavedSteps>>>,
     /// The processes of this node's ranks.
-    ranks: Mutex<BTreeSet<u32>>,
-}
-
-/// A process's parent, that one's, and so on, as far as this node may see them.
-pub(super) fn ancestors(pid: u32) -> Vec<u32> {
-    let parent = |pid: &u32| {
-        let stat = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
-        let stat = String::from_utf8_lossy(&stat);
-        stat.rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok().filter(|&it| it > 1)
-    };
-    std::iter::successors(parent(&pid), parent).take(MOST_ANCESTORS).collect()
+    ranks: Mutex<BTreeSet<Kin>>,
 }
 
 impl Unsaved {
-    pub fn note_rank(&self, pid: u32) {
-        self.ranks.lock().insert(pid);
+    pub fn note_rank(&self, rank: &Caller) {
+        self.ranks.lock().extend(rank.own_names());
     }
 
-    /// The open steps, if one of a process's ancestors is a rank. Those are listed only if need be.
-    pub fn of_descendant(
-        &self,
-        ancestors: &LazyCell<Vec<u32>, impl FnOnce() -> Vec<u32>>,
-    ) -> Option<Arc<UnsavedSteps>> {
-        let steps = self.steps.lock().clone()?;
-        ancestors.iter().any(|pid| self.ranks.lock().contains(pid)).then_some(steps)
+    pub fn open(&self) -> Option<Arc<UnsavedSteps>> {
+        self.steps.lock().clone()
+    }
+
+    pub fn has_rank_among(&self, processes: &[Kin]) -> bool {
+        let ranks = self.ranks.lock();
+        processes.iter().any(|it| ranks.contains(it))
     }
 
     /// Discards the last steps, which are saved by now, and opens those that a verdict begins.
@@ -61,7 +50,7 @@ impl Unsaved {
     fn get(&self) -> Result<Arc<UnsavedSteps>> {
         let lost =
             || Error::refused("a node has restarted, and lost the steps since the job's last save");
-        self.steps.lock().clone().ok_or_else(lost)
+        self.open().ok_or_else(lost)
     }
 
     /// This node's part of the round that ends a step.

@@ -152,6 +152,7 @@ impl Program {
         let ranges = vec![(Declared { array, intent }, Hints { sweeps, random: false })];
         // All the programs of a test share one process, so their threads must differ.
         let begin = Call::Begin {
+            standing: Default::default(),
             may_defer_lock: false,
             txn,
             ranges,

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::partial::Partial;
-pub use self::unsaved::{Pass, StepNews};
-use crate::{Declared, Error, NodeId, Reason, Result, TxnId, Version};
+pub use self::unsaved::{Leave, Pass, Standing, StepNews, unsaved_length};
+use crate::{ArrayId, Error, NodeId, Reason, Result, TxnId, Version};
 
 /// The most ranks in a team.
 pub const MAX_RANKS: u32 = 1 << 16;
@@ -80,9 +80,8 @@ pub enum TeamCall {
     Invite { team: TeamSpec, node: NodeId },
     /// Has the node stage what it has of the team's unsaved steps, once the last has ended. Answers `Done`.
     Save,
-    /// For any process of a job, before a begin that is no part of its open `step`. Answers `Done`, unless
-    /// unsaved steps have written any of the ranges.
-    CheckSaved { step: TxnId, ranges: Vec<Declared>, at: Option<Version> },
+    /// For any process that is given the newest lengths of arrays. Answers `Lengthened`.
+    Lengthened(Standing),
 }
 
 /// What a rank brings to its node for a round.
@@ -102,6 +101,8 @@ pub enum TeamReply {
     Round(RoundResult),
     Report(Report),
     Board(Option<Vec<Post>>),
+    /// The arrays whose lengths the caller must not use, since unsaved steps of its job have appended to them.
+    Lengthened(BTreeSet<ArrayId>),
 }
 
 /// What a rank tells its launcher.

@@ -1,10 +1,10 @@
-//! The round that ends a step between two saves.
+//! The round that ends a step between two saves, and who may not read past such steps.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::RoundResult;
-use crate::Error;
+use crate::{Error, Reason, TxnId};
 
 /// What all ranks know when such a step ends. A rank's own part has any of the bytes below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,8 +20,6 @@ pub struct Pass {
 impl Pass {
     /// The rank ends the loop with this step.
     pub const FINISH: u8 = b'f';
-    /// The rank has appended to further arrays, and another collective call will say which.
-    pub const APPENDED: u8 = b'a';
     /// The time for a save has come.
     pub const SAVE: u8 = b's';
 
@@ -30,7 +28,7 @@ impl Pass {
     }
 
     /// Whether any rank has said this.
-    pub fn has(result: &RoundResult, word: u8) -> bool {
+    fn has(result: &RoundResult, word: u8) -> bool {
         result.parts.iter().any(|(_, part)| part.contains(&word))
     }
 
@@ -61,4 +59,41 @@ impl StepNews {
     pub fn for_ranks(&self) -> Self {
         Self { writes: Vec::new(), wants_save: self.wants_save, failure: self.failure.clone() }
     }
+}
+
+/// What a process knows of its own place in a job. By that its node decides whether a read would miss
+/// the job's unsaved steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The step between two saves that it, or its rank, has open.
+    pub step: Option<TxnId>,
+    /// It has joined the team, so it knows of every open step. The node finds out which job any other
+    /// process is of.
+    pub is_rank: bool,
+    pub leave: Leave,
+}
+
+/// What a process of a job may see as it was at the last save.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leave {
+    /// Nothing that unsaved steps have changed.
+    #[default]
+    Nothing,
+    /// The lengths of arrays, as in a repeatable block.
+    Lengths,
+    /// Anything: the call is saltpan's own bookkeeping, or repeats a read that was admitted.
+    All,
+}
+
+impl Standing {
+    pub const EXEMPT: Self = Self { step: None, is_rank: false, leave: Leave::All };
+}
+
+/// For whatever depends on the length of an array that has rows which only the next save will show.
+pub fn unsaved_length(name: &str) -> Error {
+    Reason::NotRepeatable.error(format!(
+        "steps that are not saved yet have appended to {name:?}, so its length depends on where the \
+         saves fall; count the rows in `team.state`, or use `saltpan.repeatable()` for the length at \
+         the last save"
+    ))
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{Error, NodeId, Reason, Result, TxnId, Version};
+use saltpan_proto::{ArrayId, Error, NodeId, Reason, Result, TxnId, Version};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout_at};
 
@@ -55,6 +55,10 @@ pub(super) struct State {
     pub past: Stack,
     /// This node's layers of this step, and those of other nodes that meet its claims.
     pub present: Stack,
+    /// The arrays to which earlier steps have appended, on any node. Those rows land with the save.
+    pub lengthened: BTreeSet<ArrayId>,
+    /// The further ones to which this step has appended here.
+    pub lengthening: BTreeSet<ArrayId>,
     /// The ranges that were resolved before, by their declarations. Those that write are this node's
     /// claims: the batch has their locks, and no other node writes them without asking first.
     pub reads: BTreeMap<Bytes, Base>,
@@ -113,6 +117,11 @@ impl Interval {
     pub fn step_named(&self, id: TxnId) -> Option<(u64, bool)> {
         let state = self.state.lock();
         (self.batch.unsaved_step(state.step) == id).then_some((state.step, state.is_saving))
+    }
+
+    /// Whether a snapshot is from before the last save, and so is meant to show older bytes.
+    pub fn is_after(&self, snapshot: Option<Version>) -> bool {
+        snapshot.is_some_and(|at| at < self.version)
     }
 
     /// Fails unless this step takes parts.

@@ -18,10 +18,13 @@ mod region;
 mod saving;
 mod underlay;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use saltpan_proto::{Declared, Error, Intent, Reason, Result, TxnId, User, Version, codec};
+use saltpan_proto::{
+    ArrayId, Declared, Error, Intent, Reason, Result, TxnId, User, Version, codec,
+};
 
 pub use self::in_memory::MemoryWrite;
 pub(super) use self::in_memory::joined;
@@ -86,16 +89,23 @@ impl UnsavedSteps {
         let holds = Vec::from_iter(state.holds.iter().filter_map(Weak::upgrade));
         let terms =
             Vec::from_iter(holds.iter().flat_map(|it| it.iter()).map(|it| it.start(&self.0.peers)));
-        let is_silent = layers.is_empty() && terms.is_empty();
-        Ok(if is_silent { Bytes::new() } else { codec::encode(&(layers, terms)) })
+        let is_silent = layers.is_empty() && terms.is_empty() && state.lengthening.is_empty();
+        Ok(if is_silent {
+            Bytes::new()
+        } else {
+            codec::encode(&(layers, terms, &state.lengthening))
+        })
     }
 
     /// Goes on to the next step, given what every node has said of the last. If the new one `saves`, its
     /// parts are staged as they are written.
     pub fn begin_step<'a>(&self, said: impl Iterator<Item = &'a Bytes>, saves: bool) -> Result<()> {
         let (Peers { node, uid, .. }, mut layers) = (&self.0.peers, Vec::new());
+        let mut lengthened = Vec::new();
         for said in said.filter(|it| !it.is_empty()) {
-            let (written, holds): (Vec<LayerInfo>, Vec<HoldTerms>) = codec::decode(said)?;
+            let (written, holds, appended): (Vec<LayerInfo>, Vec<HoldTerms>, Vec<ArrayId>) =
+                codec::decode(said)?;
+            lengthened.extend(appended);
             layers.extend(written);
             // A view whose layers are gone fails when it is read.
             holds
@@ -109,8 +119,7 @@ impl UnsavedSteps {
             return Err(no_step());
         }
         let present = std::mem::take(&mut state.present);
-        let mut own =
-            std::collections::BTreeMap::from_iter(present.own().map(|it| (it.info.id, it.clone())));
+        let mut own = BTreeMap::from_iter(present.own().map(|it| (it.info.id, it.clone())));
         for info in layers {
             state.clock = state.clock.max(info.order);
             let layer =
@@ -118,6 +127,8 @@ impl UnsavedSteps {
             state.past.push(layer, |_| true);
         }
         state.holds.clear();
+        state.lengthening.clear();
+        state.lengthened.extend(lengthened);
         state.block_bytes = [state.block_bytes[1], 0];
         (state.step, state.is_sealed, state.is_saving) = (state.step + 1, false, saves);
         Ok(())
@@ -125,7 +136,17 @@ impl UnsavedSteps {
 
     /// Fails if a request, which is no part of the open step, would miss what earlier ones have written.
     pub async fn check_saved(&self, request: BeginRequest) -> Result<()> {
-        check_saved_in(&self.0, request).await
+        check_saved(&self.0, request).await
+    }
+
+    /// Whether the open step has this id.
+    pub fn has_open(&self, step: TxnId) -> bool {
+        self.0.step_named(step).is_some()
+    }
+
+    /// The arrays whose lengths, the newest or those `at` a version, miss rows that earlier steps have appended.
+    pub fn lengthened(&self, at: Option<Version>) -> BTreeSet<ArrayId> {
+        if self.0.is_after(at) { BTreeSet::new() } else { self.0.state.lock().lengthened.clone() }
     }
 
     /// Stages all that this node has of the steps that have ended, once. `pid` is the calling rank's.
@@ -141,20 +162,8 @@ impl UnsavedSteps {
     }
 }
 
-pub(crate) async fn check_saved(
-    node: &Arc<Node>,
-    step: TxnId,
-    request: BeginRequest,
-) -> Result<()> {
-    match node.unsaved.find(request.user.uid, |it| it.step_named(step).is_some()) {
-        Some(interval) => check_saved_in(&interval, request).await,
-        None => Ok(()),
-    }
-}
-
-async fn check_saved_in(interval: &Interval, request: BeginRequest) -> Result<()> {
-    // A snapshot from before the last save is meant to show older bytes.
-    if request.at.is_some_and(|at| at < interval.version) {
+async fn check_saved(interval: &Interval, request: BeginRequest) -> Result<()> {
+    if interval.is_after(request.at) {
         return Ok(());
     }
     let as_read = |Declared { array, intent }| match intent {

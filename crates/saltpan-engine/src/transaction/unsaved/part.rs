@@ -418,6 +418,11 @@ fn keep(txn: &Transaction, turn: &Turn, is_staged: bool) -> Result<()> {
     let (interval, node) = (&turn.interval, &txn.node);
     let mut state = interval.state.lock();
     interval.check_open(&state, turn.step)?;
+    for range in txn.ranges.iter().filter(|it| is_append(&it.intent)) {
+        if !state.lengthened.contains(&range.opened.array.id) {
+            state.lengthening.insert(range.opened.array.id);
+        }
+    }
     let order = state.clock + 1;
     for (position, declaration, region, base) in &turn.ranges {
         state.claim(declaration.clone(), region.as_ref(), base.clone());
