@@ -53,6 +53,7 @@ nav:
       - docs/many-files.md
       - docs/archives.md
       - docs/s3.md
+      - docs/sharing.md
       - docs/export.md
       - docs/mount.md
       - docs/serving.md

@@ -99,7 +99,7 @@ class Stage:
             self.revision.expect(each._id, each.name)
         if blank := check_free(self.pool, self._name):
             self.revision.expect(blank.id, blank.name, version=blank.version)
-        self._check_host()
+        self.check_host()
         self.revision.rename({self.root: self._name}, replace=bool(blank), inherit=True)
         self._give_the_datasets_access(arrays)
         try:
@@ -121,11 +121,11 @@ class Stage:
                 moves[outermost] = self._final(outermost)
         for each in arrays:
             self.revision.expect(each._id, each.name)
-        self._check_host()
+        self.check_host()
         self.revision.rename(moves, inherit=True)
         self._give_the_datasets_access(arrays)
 
-    def _check_host(self) -> None:
+    def check_host(self) -> None:
         """Anyone can take a free name while the values are written, and must not get them."""
         if (host := _nearest_group(self.pool, self._name)) is None:
             return

@@ -100,6 +100,11 @@ class Array(Node[_native.ArrayInfo]):
         return self._describe().external_bytes
 
     @property
+    def shared_bytes(self) -> int:
+        """How many of its written bytes it shares as a clone, so that they cost no quota."""
+        return self._describe().shared_bytes
+
+    @property
     def fill_value(self) -> Any:
         """What its elements read as until they are written. It is fixed when the array is made."""
         return np.frombuffer(self._fill.ljust(self.dtype.itemsize, b"\0"), self.dtype)[0]

@@ -186,6 +186,11 @@ def _parser() -> argparse.ArgumentParser:
     cut.add_argument("name", metavar="NAME", help="an array, or with --along a dataset")
     cut.add_argument("length", metavar="LENGTH", type=int, help="how many to keep")
     cut.add_argument("--along", metavar="DIM", help="cut every array that has this dimension")
+    copy = commands.add_parser(
+        "cp", description="Copy an array or a group at one version. The copy shares its bytes."
+    )
+    copy.add_argument("source", metavar="SOURCE", help="an array or a group that you may read")
+    copy.add_argument("name", metavar="NAME", help="the copy's name, which must be free")
     compare = commands.add_parser(
         "diff",
         description="Say where two arrays or groups differ: names, attributes, and values to the "
@@ -445,6 +450,10 @@ def _truncate(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     return f"cut {_count(names)} to length {args.length}"
 
 
+def _cp(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    return f"copied {args.source!r} to {pool.clone(args.source, args.name).name!r}"
+
+
 def _diff(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     count = 0
     for difference in housekeeping.diff(pool, args.one, args.other):
@@ -483,7 +492,7 @@ def _run(args: argparse.Namespace) -> str:
     attached = os.environ.get("SALTPAN_POOL")
     elsewhere = args.pool and not (attached and os.path.abspath(args.pool) == attached)
     pool, started = saltpan.connect(args.pool if elsewhere else None), time.monotonic()
-    runners = (_import, _stage, _export, _truncate, _diff, _backup, _restore, _purge)
+    runners = (_import, _stage, _export, _truncate, _cp, _diff, _backup, _restore, _purge)
     commands = {each.__name__[1:]: each for each in runners}
     return f"{commands[args.command](pool, args)} in {time.monotonic() - started:.1f} s"
 

@@ -223,6 +223,18 @@ class Pool(Client):
         names = _checked_name(source), _checked_name(target)
         unless_given_up(self, lambda since: self._connection().move(*names, since))
 
+    def clone(self, source: str, name: str) -> Array | Group:
+        """Copy an array, or a group with all that is under it, at one version and in one commit.
+
+        The copy shares its source's bytes, so it takes no flash until one of the two is written.
+        Anyone who may read the source can make one, and owns it. It is no more open than the source
+        or the umask allows. Scratch arrays are really copied, into arrays that are protected.
+        """
+        from saltpan.housekeeping._clone import clone  # That package is built on this module.
+
+        _dask.check_not_given_up()
+        return clone(self, _checked_name(source), _checked_name(name))
+
     def chmod(self, name: str, mode: int) -> None:
         """Change who may read and write an array or a group. A group's children keep theirs."""
         self._open_either(name).chmod(mode)

@@ -38,6 +38,15 @@ def test_writes_lie_over_the_files_and_a_snapshot_keeps_them(pool, folder):
     assert_in_place(pool.open("d/temp"), values)
 
 
+def test_a_clone_rests_on_the_same_files_whatever_becomes_of_its_source(pool, folder):
+    _, values, _ = imported(pool, folder, 4)
+    pool.clone("d", "copy")
+    assert not [*housekeeping.diff(pool, "d", "copy")]
+    stage(pool, "d", keep=True)
+    pool.delete("d", recursive=True)
+    assert_in_place(pool.open("copy/temp"), values)
+
+
 def test_a_backup_and_an_export_need_no_files_afterwards(pool, folder, tmp_path):
     _, values, paths = imported(pool, folder, 8)
     housekeeping.back_up(pool, "d", tmp_path / "backup")

@@ -29,3 +29,17 @@ def test_a_record_of_five_nodes_that_lose_their_disks_keeps_the_promises():
     assert summary["checked"]["36"], "a view was read after a pause of its node"
     # Also that there were reads to check.
     assert done.returncode == 0
+
+
+def test_a_record_of_clones_keeps_the_promises():
+    command = [sys.executable, "-m", "tests.record", "--nodes", "5", "--seconds", "10"]
+    command += ["--roles", "cutter=1,cloner=1,modeller", "--faults", "pair,kill,wipe"]
+    command += ["--ballast", "8", "--datasets", "days"]
+    command += ["--dir", os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")]
+    root, env = Path(__file__).parents[2], default_environment()
+    done = subprocess.run(command, cwd=root, env=env, stdout=subprocess.PIPE, text=True)
+    print(done.stdout)
+    summary = json.loads(done.stdout.splitlines()[-1])
+    assert summary["violations"] == {}
+    assert summary["checked"]["130"], "a clone was read"
+    assert done.returncode == 0

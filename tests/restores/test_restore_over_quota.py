@@ -1,14 +1,12 @@
-"""A restore from a snapshot, which adds nothing, is not refused for a quota."""
+"""A restore from a snapshot, which adds nothing, is not refused for a quota (TOL11)."""
 
 import pytest
 
-import saltpan
 from saltpan.housekeeping import restore_snapshot
 from security.test_strangers import be  # noqa: F401
 from security.users import ALICE, acting, seen
 
 
-@pytest.mark.open_bug("TOL11", raises=saltpan.NoSpace)
 @pytest.mark.usefixtures("be")
 @pytest.mark.parametrize("quota", ["4200KiB", "4000KiB"], ids=["control", "over"])
 def test_a_restore_that_adds_nothing_needs_no_quota(stand_ins, pool, quota):

@@ -159,14 +159,14 @@ def test_a_lost_scratch_array_stops_no_restore_by_a_colleague(start_pool, second
         wait_until(is_lost, "the loss to be known")
     with as_user(second_user):
         housekeeping.restore_snapshot(colleague, "old", "run/x", to="alone")
-        warning = pytest.warns(UserWarning, match="scratch array 'mine/tmp', so it is left out")
+        warning = pytest.warns(UserWarning, match="scratch array 'mine/tmp'; compute it again")
         with warning if case == "lost" else contextlib.nullcontext():
             restored = housekeeping.restore_snapshot(colleague, "old", "run", to="mine")
         if case == "lost":
             with pytest.raises(saltpan.RangeLost):
-                housekeeping.restore_snapshot(colleague, "old", "run/tmp", to="nothing")
+                colleague.open("mine/tmp")[:]
     assert colleague.open("mine/x")[:].tolist() == [1, 1, 1]
-    assert restored == colleague.list("mine") == ["mine/tmp", "mine/x"][case == "lost" :]
+    assert restored == colleague.list("mine") == ["mine/tmp", "mine/x"]
 
 
 @pytest.mark.parametrize("case", ["beside", "after-a-move", "deleted", "control"])
@@ -526,6 +526,11 @@ def test_what_was_purged_from_a_snapshot_is_named(stand_ins, pool, tmp_path, sec
         calls[call]()
 
 
+def _overwrite(pool, *names):
+    for array in map(pool.open, names):
+        array[:] = noise(0, array.size).reshape(array.shape)
+
+
 @pytest.mark.parametrize("mistake", ["overwrite", "delete", "truncate"])
 def test_a_dataset_that_nearly_fills_a_quota_is_restored_but_not_doubled(
     start_pool, second_user, mistake
@@ -538,12 +543,13 @@ def test_a_dataset_that_nearly_fills_a_quota_is_restored_but_not_doubled(
         pool = stand_ins.connect()
         write_dataset(good, "run", pool=pool)
         pool.create_snapshot("good", "run")
+        housekeeping.restore_snapshot(pool, "good", "run", to="twin")
         with pytest.raises(saltpan.NoSpace, match="their quota"):
-            housekeeping.restore_snapshot(pool, "good", "run", to="twin")
-        assert not pool.list("twin")
+            _overwrite(pool, "twin/a", "twin/b")
+        pool.delete("twin", recursive=True)
         for name in pool.list("run"):
             if mistake == "overwrite":
-                pool.open(name)[:] = noise(0, pool.open(name).size).reshape(pool.open(name).shape)
+                _overwrite(pool, name)
             elif mistake == "delete":
                 pool.delete(name)
             else:

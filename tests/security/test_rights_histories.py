@@ -142,6 +142,19 @@ class History:
             readers = frozenset()
         self.live[target] = Held(Identity(uid), saved.values, readers)
 
+    def clone(self, pool, uid, name):
+        source, target = self.live[name], self.random.choice(DATASETS)
+        if target in self.live and self.live[target].identity.owner == uid and target != name:
+            self.delete(pool, uid, target)
+        try:
+            pool.clone(name, target)
+        except saltpan.PermissionDenied:
+            assert not seen(pool, f"{name}/level"), "whoever may read it may clone it"
+            raise
+        assert uid in source.allowed()
+        assert pool.open(f"{target}/level").owner == uid
+        self.live[target] = Held(Identity(uid), source.values, source.allowed())
+
     def check(self, pool, uid):
         places = [(None, it.identity.owner, name, it) for name, it in self.live.items()]
         places += [(label, *rest) for label, rest in self.snapshots.items()]
@@ -159,14 +172,16 @@ def _to(name, target):
 @pytest.mark.slow
 @pytest.mark.filterwarnings("ignore::UserWarning")
 @pytest.mark.usefixtures("be")  # It imports what other users may be unable to.
+@pytest.mark.parametrize("with_clones", [False, True], ids=["restores", "clones"])
 @pytest.mark.parametrize("seed", range(int(os.environ.get("SALTPAN_HISTORIES", "4"))))
-def test_nobody_reads_what_is_closed_to_them(stand_ins, pool, seed):
+def test_nobody_reads_what_is_closed_to_them(stand_ins, pool, seed, with_clones):
     history, readers = History(seed), {}
     for uid in USERS:
         with acting(stand_ins, uid) as readers[uid]:
             pass
     changes = [history.write, history.chmod, history.snapshot, history.restore] * 3
     changes += [history.move, history.delete, history.purge]
+    changes += [history.clone, history.clone, history.delete] * 2 * with_clones
     for _ in range(STEPS):
         name = history.random.choice(DATASETS)
         owners = [history.live[name].identity.owner] * 2 if name in history.live else []

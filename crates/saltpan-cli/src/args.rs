@@ -144,6 +144,8 @@ pub enum Command {
     Export(Delegated),
     /// Shorten an array or a dataset: truncate NAME LENGTH [--along DIM]
     Truncate(Delegated),
+    /// Copy an array or a group, sharing its bytes: cp SOURCE NAME
+    Cp(Delegated),
     /// Say where two arrays or groups differ: diff A B
     Diff(Delegated),
     /// Copy arrays, exactly and at one version, into a new folder: backup NAME DIR

@@ -346,33 +346,38 @@ fn list_groups(groups: &[GroupInfo]) -> Result<()> {
 }
 
 fn list_arrays(arrays: &[ArrayInfo]) -> Result<()> {
-    let row =
-        |ArrayInfo { spec, access, written_bytes, modified_s, external_bytes, .. }: &ArrayInfo| {
-            let shape: Vec<_> = spec.shape.iter().map(u64::to_string).collect();
-            vec![
-                spec.name.clone(),
-                format!("({})", shape.join(", ")),
-                spec.dtype.clone(),
-                Size(spec.bytes()).to_string(),
-                user_name(access.owner),
-                group_name(access.group),
-                format!("{:03o}", access.mode),
-                Size(*written_bytes).to_string(),
-                date(*modified_s),
-                if spec.scratch { "scratch".into() } else { in_place(*external_bytes) },
-            ]
-        };
+    let row = |array: &ArrayInfo| {
+        let ArrayInfo { spec, access, written_bytes, modified_s, .. } = array;
+        let shape: Vec<_> = spec.shape.iter().map(u64::to_string).collect();
+        vec![
+            spec.name.clone(),
+            format!("({})", shape.join(", ")),
+            spec.dtype.clone(),
+            Size(spec.bytes()).to_string(),
+            user_name(access.owner),
+            group_name(access.group),
+            format!("{:03o}", access.mode),
+            Size(*written_bytes).to_string(),
+            date(*modified_s),
+            if spec.scratch { "scratch".into() } else { elsewhere(&[array]) },
+        ]
+    };
     let headings =
         ["NAME", "SHAPE", "DTYPE", ">SIZE", "OWNER", "GROUP", "MODE", ">WRITTEN", "MODIFIED", ""];
     print(&headings, arrays.iter().map(row).collect())
 }
 
-/// Adds the arrays up by the part of their names that follows `prefix`.
-/// Says how many bytes rest on an archive's files, if any do.
-fn in_place(bytes: u64) -> String {
-    if bytes > 0 { format!("{} in place", Size(bytes)) } else { String::new() }
+/// Says how many bytes rest on an archive's files, and how many on other arrays, if any do.
+fn elsewhere(arrays: &[&ArrayInfo]) -> String {
+    let note = |bytes: fn(&&ArrayInfo) -> u64, how: &str| {
+        let total = arrays.iter().map(bytes).fold(0, u64::saturating_add);
+        (total > 0).then(|| format!("{} {how}", Size(total)))
+    };
+    let notes = [note(|it| it.external_bytes, "in place"), note(|it| it.shared_bytes, "shared")];
+    Vec::from_iter(notes.into_iter().flatten()).join(", ")
 }
 
+/// Adds the arrays up by the part of their names that follows `prefix`.
 fn list_datasets(prefix: &str, arrays: &[ArrayInfo]) -> Result<()> {
     let mut datasets: BTreeMap<&str, Vec<&ArrayInfo>> = BTreeMap::new();
     for array in arrays {
@@ -392,7 +397,7 @@ fn list_datasets(prefix: &str, arrays: &[ArrayInfo]) -> Result<()> {
             Vec::from_iter(owners.into_iter().map(user_name)).join(","),
             total(|array| array.written_bytes),
             date(arrays.iter().map(|array| array.modified_s).max().unwrap_or(0)),
-            in_place(arrays.iter().map(|array| array.external_bytes).fold(0, u64::saturating_add)),
+            elsewhere(&arrays),
         ]
     };
     let headings = ["NAME", "", ">SIZE", "OWNER", ">WRITTEN", "MODIFIED", ""];
@@ -421,9 +426,10 @@ fn list_quotas(pool: &Pool) -> Result<()> {
             user.quota_bytes.map_or("none".into(), |bytes| Size(bytes).to_string()),
             Size(user.old_version_bytes).to_string(),
             Size(user.directory_bytes).to_string(),
+            Size(user.shared_bytes).to_string(),
         ]
     });
-    print(&["USER", ">STORED", ">QUOTA", ">OLD VERSIONS", ">DIRECTORY"], rows.collect())
+    print(&["USER", ">STORED", ">QUOTA", ">OLD VERSIONS", ">DIRECTORY", ">SHARED"], rows.collect())
 }
 
 fn print(headings: &[&str], rows: Vec<Vec<String>>) -> Result<()> {

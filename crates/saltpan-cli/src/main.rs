@@ -96,6 +96,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Stage(rest) => delegate::to_python(&target, "stage", &rest.args),
         Command::Export(rest) => delegate::to_python(&target, "export", &rest.args),
         Command::Truncate(rest) => delegate::to_python(&target, "truncate", &rest.args),
+        Command::Cp(rest) => delegate::to_python(&target, "cp", &rest.args),
         Command::Diff(rest) => delegate::to_python(&target, "diff", &rest.args),
         Command::Backup(rest) => delegate::to_python(&target, "backup", &rest.args),
         Command::Restore(rest) => delegate::to_python(&target, "restore", &rest.args),

@@ -148,6 +148,16 @@ impl Pool {
         Ok(found)
     }
 
+    /// See [`Query::Shared`](saltpan_proto::directory::Query::Shared).
+    #[doc(hidden)]
+    pub fn is_shared(
+        &self,
+        arrays: [(ArrayId, Version); 2],
+        bytes: std::ops::Range<u64>,
+    ) -> Result<bool> {
+        unpack!(self.call(Call::Shared { arrays, bytes })?, Reply::Shared(it) => it)
+    }
+
     /// The named snapshots.
     pub fn snapshots(&self) -> Result<Vec<SnapshotSummary>> {
         let mut snapshots = Vec::<SnapshotSummary>::new();

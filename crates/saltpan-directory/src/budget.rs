@@ -56,6 +56,10 @@ pub(crate) const FREE_STEPS: u64 = 128;
 pub(crate) const MERGE_STEPS: u64 = 2 << 20;
 /// A log entry lists or frees a part of a named snapshot for this long.
 pub(crate) const SNAPSHOT_STEPS: u64 = 64 << 10;
+/// Any log entry charges clones anew for this long, if their series have changed.
+pub(crate) const SETTLING_STEPS: u64 = 32 << 10;
+/// A rewrite takes clones along for this long.
+pub(crate) const FOLLOWING_STEPS: u64 = 4 << 20;
 /// A collection stops here, and the next one goes on.
 pub(crate) const COLLECTION_STEPS: u64 = 256 << 10;
 
@@ -94,6 +98,8 @@ fn steps_to_change(change: &CatalogChange) -> u64 {
         // These take no budget. They touch as many arrays as their user's quota allows.
         _ if change.touches_many_arrays() => LOCKING.steps,
         CatalogChange::Revise { revision, .. } => steps_foreseen(revision),
+        // Enough for some hundreds of entries.
+        CatalogChange::Reflink { .. } => SNAPSHOT_STEPS,
         CatalogChange::Create { spec, .. } => steps_to_copy(spec.text_bytes()),
         CatalogChange::SetAttrs { attrs, .. } => steps_to_copy(attrs.len()),
         _ => 0,

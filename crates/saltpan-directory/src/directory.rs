@@ -238,6 +238,7 @@ impl Directory {
         let stager =
             if let Command::Stage(stage) = &command { Some(stage.commit.txn) } else { None };
         let applied = self.dispatch(command, &budget);
+        self.settle_series([]);
         let mut shortages = std::mem::take(&mut self.shortages);
         let waits =
             matches!(applied, Ok(Applied::Crowded | Applied::Busy | Applied::AwaitsCollection(_)));

@@ -16,6 +16,8 @@ const SERIES_BYTES: u64 = 448;
 /// A row of a series' table, its part of a snapshot, and the count that it gets once parts of the series are overwritten.
 const EXTENT_BYTES: u64 = 30;
 const HOLDER_BYTES: u64 = 56;
+/// What a series lists of one clone, and of its origin.
+pub(crate) const CLONE_BYTES: u64 = 256;
 pub(crate) const HOLE_BYTES: u64 = 96;
 const ARRAY_BYTES: u64 = 2560;
 const ARRAY_IN_SNAPSHOT_BYTES: u64 = 576;
@@ -36,6 +38,11 @@ pub(crate) fn weight_of_series(series: &Series) -> u64 {
 /// What a user is charged for a series. Its holders are the pool's choice, and may change.
 pub(crate) fn charge_for_series(series: &Series) -> u64 {
     SERIES_BYTES + u64::from(series.count()) * EXTENT_BYTES + 3 * HOLDER_BYTES
+}
+
+/// What a clone's owner is charged for a series, which it may be the last to keep.
+pub(crate) fn charge_for_clone(series: &Series) -> u64 {
+    charge_for_series(series) + CLONE_BYTES
 }
 
 pub(crate) fn weight_of<'a>(

@@ -1,6 +1,6 @@
 //! What each user makes the directory and the pool's flash hold.
 //!
-//! An array's owner pays for its newest version. An older version is paid for by whoever keeps it,
+//! An array's owner pays for its newest version, but for what a clone [shares](crate::series::Sharing). An older version is paid for by whoever keeps it,
 //! with a snapshot or an open view, so nobody can use up the share of the user whose data they read.
 
 use std::collections::BTreeMap;
@@ -18,6 +18,9 @@ pub(crate) struct Cost {
     /// Further array bytes that are in an archive's files. They are counted only for the newest versions.
     #[serde(default)]
     pub external_bytes: u64,
+    /// Further bytes of clones, which other arrays pay for. Likewise.
+    #[serde(default)]
+    pub shared_bytes: u64,
 }
 
 impl std::ops::Add for Cost {
@@ -29,6 +32,7 @@ impl std::ops::Add for Cost {
             data_bytes: self.data_bytes + other.data_bytes,
             flash_bytes: self.flash_bytes + other.flash_bytes,
             external_bytes: self.external_bytes + other.external_bytes,
+            shared_bytes: self.shared_bytes + other.shared_bytes,
         }
     }
 }
@@ -77,6 +81,7 @@ impl Usage {
         cost.data_bytes = cost.data_bytes + new.data_bytes - old.data_bytes;
         cost.flash_bytes = cost.flash_bytes + new.flash_bytes - old.flash_bytes;
         cost.external_bytes = cost.external_bytes + new.external_bytes - old.external_bytes;
+        cost.shared_bytes = cost.shared_bytes + new.shared_bytes - old.shared_bytes;
         if *cost == Cost::default() {
             self.costs.remove(&payer);
         }

@@ -424,6 +424,17 @@ impl Engine {
         unpack!(self.0.ask(Query::Accesses { arrays, version, is_kept }).await?, Answer::Accesses(it) => it)
     }
 
+    /// See [`Query::Shared`].
+    pub async fn is_shared(
+        &self,
+        user: &User,
+        arrays: [(ArrayId, Version); 2],
+        bytes: std::ops::Range<u64>,
+    ) -> Result<bool> {
+        let query = Query::Shared { user: user.clone(), arrays, bytes };
+        unpack!(self.0.ask(query).await?, Answer::Shared(it) => it)
+    }
+
     /// See [`Query::Doubts`].
     pub async fn doubts(&self, after: u64) -> Result<Vec<Doubt>> {
         unpack!(self.0.ask(Query::Doubts { after }).await?, Answer::Doubts(it) => it)

@@ -275,6 +275,9 @@ pub struct ArrayInfo {
     /// How many of its written bytes are in an archive's files. Not given for a range.
     #[serde(default)]
     pub external_bytes: u64,
+    /// How many of them it shares with an array that pays for them. Not given for a range.
+    #[serde(default)]
+    pub shared_bytes: u64,
 }
 
 /// A named version of every array and group under a prefix, kept until it is deleted.
@@ -328,7 +331,7 @@ pub enum CatalogChange {
     /// Shortens axis 0 of arrays together, each `(name, rows)`. Readers keep their version.
     Truncate { lengths: Vec<(String, u64)> },
     /// Makes the array `name` share what is written of these `bytes` of another, as it was at
-    /// `version`. `BadValue` if that is more than one change can map.
+    /// `version`, for whoever may read that. `TooLarge` if it is more than one change can map.
     Reflink { source: ArrayId, version: Version, name: String, bytes: std::ops::Range<u64> },
     /// Short for an [`Edit::SetAttrs`].
     SetAttrs { name: String, attrs: String, replacing: Option<String> },

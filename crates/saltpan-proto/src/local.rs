@@ -338,6 +338,8 @@ pub enum Call {
     /// Like `Pin`, for a view that will not keep the block. If the cache could not keep it decoded
     /// either, it is decoded into a slot that is used again as soon as it is unpinned.
     PinPassing { range: RangeRef, block: u64, need: Need },
+    /// See [`Query::Shared`](crate::directory::Query::Shared). Answers `Shared`.
+    Shared { arrays: [(ArrayId, Version); 2], bytes: Range<u64> },
 }
 
 /// When a program will read a block that it pins.
@@ -482,4 +484,5 @@ pub enum Reply {
         staged: Staged,
         until: u64,
     },
+    Shared(bool),
 }

@@ -194,6 +194,9 @@ pub struct UserStatus {
     /// The further bytes of its arrays that are in an archive's files.
     #[serde(default)]
     pub external_bytes: u64,
+    /// The further bytes of its clones that other arrays pay for.
+    #[serde(default)]
+    pub shared_bytes: u64,
 }
 
 /// One range that is locked or waited for.

@@ -20,6 +20,7 @@ pub struct ArrayInfo {
     pub mode: u16,
     pub written_bytes: u64,
     pub external_bytes: u64,
+    pub shared_bytes: u64,
     pub modified_s: u64,
     pub dims: Option<Vec<String>>,
     pub storage: String,
@@ -36,6 +37,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             modified_s,
             position,
             external_bytes,
+            shared_bytes,
         } = info;
         Self {
             id: id.0,
@@ -51,6 +53,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             mode: access.mode,
             written_bytes,
             external_bytes,
+            shared_bytes,
             modified_s,
             dims: spec.dims,
             storage: spec.storage,

@@ -157,6 +157,18 @@ impl Connection {
         Ok(found.map(|all| all.iter().map(|it| (it.owner, it.group, it.mode)).collect()).collect())
     }
 
+    /// Whether two arrays, each with a version, are known to share these bytes.
+    fn is_shared(
+        &self,
+        py: Python<'_>,
+        arrays: [(u64, u64); 2],
+        start: u64,
+        end: u64,
+    ) -> PyResult<bool> {
+        let arrays = arrays.map(|(id, version)| (ArrayId(id), Version(version)));
+        waiting(py, || self.pool.is_shared(arrays, start..end))
+    }
+
     /// All who own anything in the pool.
     fn users(&self, py: Python<'_>) -> PyResult<Vec<u32>> {
         let status = waiting(py, || self.pool.status()?.directory.map_err(Error::unavailable))?;

@@ -15,7 +15,7 @@ use saltpan_runtime::fake::SeededRng;
 use crate::arrays::{Array, Purpose, Slice, Tile};
 use crate::cluster::{Cluster, Node, operator};
 use crate::health::{self, eventually};
-use crate::program::Program;
+use crate::program::{Program, clones};
 use crate::script::Script;
 use crate::{Promise, Violation, arbiter, lost_commit, revisions};
 
@@ -28,6 +28,9 @@ pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     join_all((0..40).map(|_| arbiter::ask(cluster, rng, rng.index(count)))).await;
     if cluster.scenario.has_revisions {
         eventually(Promise::Final, async || revisions::check(cluster, rng).await).await?;
+    }
+    if cluster.scenario.clones_arrays {
+        clones::finish(cluster, rng).await?;
     }
     for array in Array::ALL {
         read_or_heal(cluster, rng, array).await?;
@@ -49,6 +52,14 @@ pub async fn run(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     eventually(Promise::Protected, async || find_missing_copy(cluster).await).await?;
     for array in Array::ALL {
         delete(cluster, rng, array).await?;
+    }
+    if cluster.scenario.clones_arrays {
+        // By then the sources have been collected.
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        clones::check_kept(cluster, rng).await?;
+        let count = std::mem::take(&mut cluster.history().clones).len();
+        cluster.history().count("clones: outlived their sources", count as u64);
+        clones::delete_unknown(cluster, rng).await?;
     }
     eventually(Promise::Collected, async || find_leak(cluster, rng).await).await?;
     eventually(Promise::Final, async || find_unfinished(cluster)).await.map(drop)
@@ -151,7 +162,8 @@ async fn find_missing_copy(cluster: &Cluster) -> Result<(), String> {
 
 async fn find_leak(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
     let (directory, _) = health::status(cluster, rng).await?;
-    if directory.extents + directory.map_entries > 0 || !directory.locks.is_empty() {
+    let is_charged = directory.users.values().any(|it| it.stored_bytes + it.shared_bytes > 0);
+    if directory.extents + directory.map_entries > 0 || !directory.locks.is_empty() || is_charged {
         return Err(format!("every array is deleted, but the directory has {directory:?}"));
     }
     match cluster.running().iter().find(|node| node.store.used_bytes() > 0) {

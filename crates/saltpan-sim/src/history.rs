@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use saltpan_proto::{Committed, Error, ErrorKind, Outcome, Result, TxnId, Version};
+use saltpan_proto::{ArrayId, Committed, Error, ErrorKind, Outcome, Result, TxnId, Version};
 
 use crate::arrays::{Array, Tile};
 
@@ -28,6 +29,20 @@ pub struct History {
     pub longest_recovery: Duration,
     /// The extents that were saved although two losses would have destroyed them.
     pub exposed: Vec<String>,
+    /// The clones of arrays that their programs have left, and the reads of clones that were wrong.
+    pub clones: Vec<KnownClone>,
+    pub wrong_clones: Vec<String>,
+    /// Each program that makes clones holds it while it runs.
+    pub cloners: Arc<()>,
+}
+
+/// A clone of an array, and the bytes that it must have.
+#[derive(Clone)]
+pub struct KnownClone {
+    pub name: String,
+    pub id: ArrayId,
+    pub like: Array,
+    pub bytes: Vec<u8>,
 }
 
 pub struct Txn {

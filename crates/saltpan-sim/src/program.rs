@@ -1,5 +1,6 @@
 //! The programs on a node, which act out scripts and record every call.
 
+pub mod clones;
 mod steps;
 pub mod survivors;
 
@@ -63,6 +64,9 @@ pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
     }
     if cluster.scenario.has_rarities {
         node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).keep_snapshots());
+    }
+    if cluster.scenario.clones_arrays {
+        node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).make_clones());
     }
     if cluster.scenario.bloats_log {
         bloat_log(&cluster, &node).await;

@@ -52,6 +52,8 @@ pub const FIRST_DIRECTORY_ONLY_SEED: u64 = 10_000_000;
 pub const FIRST_DEAD_DRIVE_SEED: u64 = 11_000_000;
 /// A million seeds from this one also have a job that saves only some of its steps.
 pub const FIRST_UNSAVED_SEED: u64 = 12_000_000;
+/// A million seeds from this one have programs that clone arrays. On every third, ranks write mosaics too.
+pub const FIRST_SHARING_SEED: u64 = 13_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -112,6 +114,8 @@ pub struct Scenario {
     pub has_survivors: bool,
     /// Whether a job saves only some of its steps, beside a reader and a writer of its array.
     pub has_unsaved_steps: bool,
+    /// Whether programs clone arrays, and write their clones.
+    pub clones_arrays: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -123,6 +127,8 @@ impl Scenario {
             if rng.percent(8) { 1 + rng.index(4) } else { [5, 5, 6, 7, 7, 8, 8, 9][rng.index(8)] };
         let shard_bytes = [8, 16, 32, 96][rng.index(4)] << 10;
         let has_unsaved_steps = seed / 1_000_000 == FIRST_UNSAVED_SEED / 1_000_000;
+        let clones_arrays = seed / 1_000_000 == FIRST_SHARING_SEED / 1_000_000;
+        let clones_mosaics = clones_arrays && seed.is_multiple_of(3);
         let drawn = Self {
             nodes,
             directory_only: 0,
@@ -146,8 +152,9 @@ impl Scenario {
             has_dead_drives: seed / 1_000_000 == FIRST_DEAD_DRIVE_SEED / 1_000_000,
             has_batches: seed >= FIRST_BATCH_SEED,
             has_sweeps: false,
-            has_ranks: seed / 1_000_000 == FIRST_RANK_SEED / 1_000_000,
-            has_steps: (FIRST_STEP_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed),
+            has_ranks: seed / 1_000_000 == FIRST_RANK_SEED / 1_000_000 || clones_mosaics,
+            has_steps: (FIRST_STEP_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed)
+                || clones_mosaics,
             has_halos: (FIRST_HALO_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed),
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
@@ -160,6 +167,7 @@ impl Scenario {
             has_survivors: (FIRST_SURVIVOR_SEED..FIRST_SURVIVOR_SEED + 1_000_000).contains(&seed)
                 || seed >= 20 * FIRST_SURVIVOR_SEED,
             has_unsaved_steps,
+            clones_arrays,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10) && !has_unsaved_steps,
         };

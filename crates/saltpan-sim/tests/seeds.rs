@@ -8,9 +8,9 @@ use saltpan_sim::{
     FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
     FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HALO_SEED, FIRST_HISTORY_SEED,
     FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED,
-    FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SLOW_NODE_SEED,
-    FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report,
-    Summary, run, run_with,
+    FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SHARING_SEED,
+    FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED,
+    FIRST_WIDE_SEED, Promise, Report, Summary, run, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -126,6 +126,17 @@ fn a_job_sees_its_unsaved_steps_and_nobody_else_does() {
         "unsaved steps: saves",
     ] {
         assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn clones_keep_their_bytes_and_outlive_their_sources() {
+    let summary = run_all((FIRST_SHARING_SEED..).take(18), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in ["of clones", "written", "read", "calls failed", "outlived their sources"] {
+        let count = counts.get(format!("clones: {path}").as_str());
+        assert!(count.is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }
 

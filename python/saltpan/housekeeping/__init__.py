@@ -1,9 +1,10 @@
-"""Comparing and shortening datasets, going back to a snapshot, and backing up to files."""
+"""Copying, comparing and shortening datasets, going back to a snapshot, and backing up to files."""
 
 from saltpan.housekeeping._backup import back_up
+from saltpan.housekeeping._clone import clone
 from saltpan.housekeeping._diff import diff
 from saltpan.housekeeping._from_backup import restore_backup
 from saltpan.housekeeping._from_snapshot import restore_snapshot
 from saltpan.housekeeping._truncation import truncate
 
-__all__ = ["back_up", "diff", "restore_backup", "restore_snapshot", "truncate"]
+__all__ = ["back_up", "clone", "diff", "restore_backup", "restore_snapshot", "truncate"]

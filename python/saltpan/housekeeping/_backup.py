@@ -2,12 +2,14 @@
 
 import contextlib
 import os
+import warnings
 from collections.abc import Iterator
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
 from saltpan import _access, _crew, _native, _s3, _unfinished
+from saltpan.account import format_bytes
 from saltpan.array import Array
 from saltpan.errors import InDoubt, NotFound, RangeLost, Unavailable
 from saltpan.housekeeping import (
@@ -82,6 +84,7 @@ def back_up(
         _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed
     ):
         arrays = [each for each in fixed.under(name) if not each.scratch]
+        _warn_of_clones(arrays)
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
         groups = {
             at: SavedGroup.in_snapshot(it, fixed)
@@ -184,6 +187,16 @@ def _publishing(
         for each in (*hidden.iterdir(), hidden):
             _sync(each)
         _sync(hidden.rename(target).parent)
+
+
+def _warn_of_clones(arrays: list[Array]) -> None:
+    if clones := [each for each in arrays if each.shared_bytes]:
+        size = format_bytes(sum(each.shared_bytes for each in clones))
+        warnings.warn(
+            f"{clones[0].name!r} is a clone ({len(clones)} in all), which a backup holds in full; "
+            f"restoring them takes {size} more flash and quota than they do now",
+            stacklevel=3,
+        )
 
 
 def _live(pool: Pool, name: str) -> Live | None:

@@ -1,5 +1,6 @@
 """Comparing two arrays, or two groups with all that is under them."""
 
+import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -8,7 +9,6 @@ from numpy.typing import NDArray
 
 from saltpan._dataset import ORIGIN_KEY
 from saltpan._encoding import decode_attrs, encode_attrs
-from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.group import Group
 from saltpan.pool import Pool
@@ -28,7 +28,7 @@ def diff(pool: Pool, one: str, other: str) -> Iterator[str]:
     It compares names, attributes, types, shapes, dimensions, fill values, enums' labels and
     values, but not owners, dates, or the chunks and compression of an imported file.
     Values are equal if their bits are, so a NaN equals itself. An array's line names the first
-    value that differs. Each side is read at one version.
+    value that differs. Each side is read at one version. What a clone shares is not read.
     """
     one, other = one.rstrip("/"), other.rstrip("/")
     with pool.snapshot(one) as first, pool.snapshot(other) as second:
@@ -86,7 +86,7 @@ def _array_differences(one: Array, other: Array) -> Iterator[str]:
         yield f"differ in fill_value: {one.fill_value!s} and {other.fill_value!s}"
     if (one.dtype, one.shape) != (other.dtype, other.shape) or one.nbytes == 0:
         return
-    for slab in slabs(one.shape, one.dtype.itemsize, _SLAB_BYTES):
+    for slab in _unshared_slabs(one, other):
         ours, theirs = (each[(*slab, ...)] for each in (one, other))
         if (unequal := _bytes_of(ours) != _bytes_of(theirs)).any():
             within = np.unravel_index(unequal.argmax() // one.dtype.itemsize, ours.shape)
@@ -94,6 +94,29 @@ def _array_differences(one: Array, other: Array) -> Iterator[str]:
             index = [int(start + at) for start, at in zip(starts, within, strict=True)]
             yield f"differ in values, first at {index}: {ours[within]!s} and {theirs[within]!s}"
             return
+
+
+def _unshared_slabs(one: Array, other: Array) -> Iterator[tuple[slice, ...]]:
+    """Consecutive runs, small enough to read, with all the bytes that the two do not share."""
+    shape, arrays = one.shape, [(each._id, each.version or 0) for each in (one, other)]
+
+    def within(outer: tuple[slice, ...], start: int, rows: range) -> Iterator[tuple[slice, ...]]:
+        """Of some `rows` along the axis after `outer`, where row 0 is at the byte `start`."""
+        inner = shape[len(outer) + 1 :]
+        row_bytes = math.prod(inner) * one.dtype.itemsize
+        first, end = start + rows.start * row_bytes, start + rows.stop * row_bytes
+        slab = (*outer, slice(rows.start, rows.stop))
+        if one._client._connection().is_shared(arrays, first, end):
+            return
+        if end - first <= _SLAB_BYTES or (len(rows) == 1 and not inner):
+            yield slab
+        elif len(rows) == 1:
+            yield from within(slab, first, range(inner[0]))
+        else:
+            yield from within(outer, start, rows[: len(rows) // 2])
+            yield from within(outer, start, rows[len(rows) // 2 :])
+
+    return within((), 0, range(shape[0])) if shape else iter([()])
 
 
 def _bytes_of(values: NDArray[Any]) -> NDArray[np.uint8]:

@@ -1,5 +1,6 @@
 """Restoring from a named snapshot, whose flash the new arrays share."""
 
+import math
 import warnings
 from collections.abc import Collection, Mapping
 from itertools import pairwise
@@ -9,13 +10,12 @@ import numpy as np
 from saltpan import _memory
 from saltpan._indexing import slabs
 from saltpan.array import Array
-from saltpan.errors import PermissionDenied, RangeLost
+from saltpan.errors import RangeLost
 from saltpan.housekeeping import _written
 from saltpan.housekeeping._group_records import Choice
 from saltpan.housekeeping._label_digests import Digest
 from saltpan.housekeeping._records import (
     Access,
-    LeftOutError,
     Saved,
     SavedArray,
     SavedGroup,
@@ -26,6 +26,7 @@ from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
 _COPIED_BYTES = 4 << 20
+_PARTS = 16
 _CHARGE_PAUSES_S = (0.1, 0.2, 0.5, 1, 2, 2)
 """Together they outlast the lease of a silent node, which holds a collection up."""
 
@@ -45,11 +46,10 @@ def restore_snapshot(
 ) -> list[str]:
     """Put a snapshot's arrays and groups back at once, in place of those that have their names now.
 
-    Your own arrays share the snapshot's flash, so no data is copied. What the snapshot lacks stays,
+    The arrays share the snapshot's flash, so no data is copied. What the snapshot lacks stays,
     and so do the present permissions of groups, and of arrays that are replaced if their owner is
     the same; but see `keep_modes`. A group that is restored gets its old attributes back. Restoring
-    an array leaves its group's alone. Programs must open the arrays again. A scratch array that has
-    lost bytes cannot be copied, so another user's is left out, with a warning.
+    an array leaves its group's alone. Programs must open the arrays again.
 
     Args:
         pool: The pool.
@@ -82,13 +82,9 @@ def restore_snapshot(
     )
     # A quota counts once what the snapshot pays for, but it is charged only by a collection.
     names = restore.run(quota_pauses_s=_CHARGE_PAUSES_S if to is None else ())
-    for lost, advice in (
-        (source.lost, "; compute it again"),
-        (source.left_out, ", so it is left out"),
-    ):
-        if lost:
-            what = f"the snapshot has lost bytes of the scratch array {min(lost)!r}"
-            warnings.warn(f"{what}{advice} ({len(lost)} in all)", stacklevel=2)
+    if lost := source.lost:
+        what = f"the snapshot has lost bytes of the scratch array {min(lost)!r}"
+        warnings.warn(f"{what}; compute it again ({len(lost)} in all)", stacklevel=2)
     return names
 
 
@@ -109,26 +105,16 @@ class FromSnapshot:
         }
         self.label_digests: Mapping[str, Digest] = {}
         self.lost: list[str] = []
-        self.left_out: list[str] = []
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         old, pool = self._fixed[saved.name], self._pool
-        if not _written.is_unwritten(old):
-            _written.mark_written(saved, copy)
+        take_bytes(saved, old, copy)
         try:
-            _reflink(old, copy, range(old.size))
-        except RangeLost as error:
-            # A copy would show its fill value for what was lost.
-            if not old.scratch or target in pool:
-                raise
-            self.left_out.append(target)
-            raise LeftOutError from error
-        try:
-            if target in pool:
+            if old.scratch or target in pool:
                 _check_not_lost(copy, target)
         except RangeLost:
             # One lost node does this to a scratch array, which can be computed again.
-            if not (old.scratch and pool.open(target).scratch):
+            if not old.scratch or (target in pool and not pool.open(target).scratch):
                 raise
             self.lost.append(target)
 
@@ -166,24 +152,35 @@ def _check_not_lost(copy: Array, name: str) -> None:
         ) from error
 
 
-def _reflink(old: Array, new: Array, elements: range, depth: int = 0) -> None:
-    """One change maps only so many pieces. What is still too many in parts is copied instead.
+def take_bytes(saved: SavedArray, old: Array, copy: Array) -> None:
+    """Give an empty array a snapshot's bytes. They are shared, unless only the old are scratch."""
+    if not _written.is_unwritten(old):
+        _written.mark_written(saved, copy)
+    size = math.prod(saved.shape)
+    if old.scratch == copy.scratch:
+        _reflink(old, copy, range(size))
+    elif size:
+        _copy(old, copy, size)
 
-    So is another user's array.
-    """
+
+def _reflink(old: Array, new: Array, elements: range) -> None:
+    """One change maps only so many pieces, so a larger map is taken in parts."""
     start, end = (each * old.dtype.itemsize for each in (elements.start, elements.stop))
     try:
         source = {"source": old._id, "version": old.version, "bytes": {"start": start, "end": end}}
         new._client._change("Reflink", name=new.name, **source)
-    except (PermissionDenied, ValueError) as error:
-        if depth < 2 and not isinstance(error, PermissionDenied):
-            cuts = {elements.start + len(elements) * part // 16 for part in range(17)}
-            for first, last in pairwise(sorted(cuts)):
-                _reflink(old, new, range(first, last), depth + 1)
-            return
-        step = max(_COPIED_BYTES // old.dtype.itemsize, 1)
-        with old.read().copying() as reader, new.write().copying() as writer:
-            for at in elements[::step]:
-                piece = np.empty(min(step, elements.stop - at), old.dtype)
-                reader.read_into(piece, start=at)
-                writer.write_from(piece, start=at)
+    except ValueError as error:
+        if getattr(error, "reason", None) != "too_large" or len(elements) < 2:
+            raise
+        cuts = {elements.start + len(elements) * part // _PARTS for part in range(_PARTS + 1)}
+        for first, last in pairwise(sorted(cuts)):
+            _reflink(old, new, range(first, last))
+
+
+def _copy(old: Array, new: Array, size: int) -> None:
+    step = max(_COPIED_BYTES // old.dtype.itemsize, 1)
+    with old.read().copying() as reader, new.write().copying() as writer:
+        for at in range(0, size, step):
+            piece = np.empty(min(step, size - at), old.dtype)
+            reader.read_into(piece, start=at)
+            writer.write_from(piece, start=at)

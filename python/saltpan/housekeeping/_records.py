@@ -87,10 +87,6 @@ class SavedGroup(Saved):
         return replace(self, attrs="{}", layout="{}", uncertain=False)
 
 
-class LeftOutError(Exception):
-    """A restore is to go on without an array. Its cause is raised if there is no other array."""
-
-
 class Source(Protocol):
     """A snapshot or a backup, to restore from."""
 
@@ -111,7 +107,7 @@ class Source(Protocol):
     """Whether the pool has kept its bytes, and so knows how open they were when replaced."""
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
-        """Give an empty array the saved bytes, or raise `LeftOutError`."""
+        """Give an empty array the saved bytes."""
 
     def has_other_bytes(self, saved: SavedArray, live: Array, shape: tuple[int, ...]) -> bool:
         """Whether they differ within a shape that both have. Only `live` may raise `RangeLost`."""

@@ -18,7 +18,6 @@ from saltpan.housekeeping._hidden_tree import HiddenTree
 from saltpan.housekeeping._placement import Placement, too_many
 from saltpan.housekeeping._records import (
     Access,
-    LeftOutError,
     Live,
     Saved,
     SavedArray,
@@ -179,15 +178,8 @@ class Restore:
     def _fill(self, hidden: HiddenTree) -> None:
         copies = hidden.build(self._wanted)
         arrays = {at: it for at, it in sorted(self._wanted.items()) if isinstance(it, SavedArray)}
-        source = self._source
         for name, saved in arrays.items():
-            try:
-                source.fill(saved, copies[name], name)
-            except LeftOutError as error:
-                del self._wanted[name]
-                if not self._array_names():
-                    raise error.__cause__ or error from None
-                self._pool.delete(copies[name].name)
+            self._source.fill(saved, copies[name], name)
 
     def _finish(self, hidden: HiddenTree, plan: _Plan) -> None:
         swapped, merged = plan.placement.swapped, {*plan.placement.merged}

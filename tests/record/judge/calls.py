@@ -52,9 +52,10 @@ class Judge(Deaths):
             elif op.get("result") == "PermissionDenied" and "snapshot" not in op:
                 self.expect(False in may, [75], "an open array was closed", op)
         for read in self.reads:
-            if "spies" in (op := self.ops[read["read"]]):
+            if {"spies", "loots"} & (op := self.ops[read["read"]]).keys():
                 secrets = [n for n in read["writers"] if self.ops.get(n, {}).get("secret")]
-                self.expect(not secrets, [77, 78], "another user read a secret", op, str(secrets))
+                promises = [77, 78] + [132] * ("is_clone" in op)
+                self.expect(not secrets, promises, "another user read a secret", op, str(secrets))
 
     def calls(self):
         frozen = {each["harmed"]: each["t"] for each in self.events["harmed"]}

@@ -126,6 +126,7 @@ class Contents(Timeline):
         promises += {"kept": [36], "forked": [38]}.get(read["how"], [])
         promises += [30 if read["how"] == "read" else 31, 29] * ("part_of" in op)
         promises += [44] * ("snapshot" in op) + [45] * ("copy_of" in op or key in self.parents)
+        promises += [130, 131] * ("is_clone" in op)
         promises = [53, 54] * ("/" in family) + promises + [46, 47] * (family == "shelf")
         promises += (
             [5, 2, 3, 14]

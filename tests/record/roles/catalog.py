@@ -7,6 +7,7 @@ import time
 from ..client import USERS, Client, Handle, create
 from ..log import now
 from ..stamps import FAMILIES, TILED, random_box, whole
+from .copies import Watched
 
 
 class Catalog(Client):
@@ -154,11 +155,25 @@ class Catalog(Client):
             time.sleep(draw.random())
 
     def spy(self):
+        from saltpan.housekeeping import clone
+
         self.become(USERS[1 - self.number])
         draw, name, fixed = self.draw, f"vault{self.number}", {}
         while self.running(0.06):
             node, luck = self.any_node(), draw.random()
-            if luck < 0.6:
+            if luck < 0.05:
+                top = f"loot-{self.life}"
+                with self.call("clone", node, spies=name, needs="read") as (op, note):
+                    key, target = self.open(node, name).key, f"{top}/{op['op']}"
+                    note(tq=now(), snapshot=True)
+                    clone(Watched(self.pool(node), note), name, target)
+                if op["result"] == "ok":
+                    plan = lambda: [(Handle(self.pool(node).open(target), name, key), "read", None)]
+                    self.transact(node, plan, copy_of=op["version"], is_clone=True, loots=name)
+                with self.call("tidy", node):
+                    for each in self.pool(node).list(top):
+                        self.pool(node).delete(each)
+            elif luck < 0.6:
                 intent = draw.choice(["read", "read", "write", "update"])
                 box = random_box(draw, FAMILIES[name].shape)
                 self.one(node, name, intent, box, spies=name, needs=intent)

@@ -391,6 +391,7 @@ fn open(intent: &Intent) -> Opened {
             access,
             written_bytes: 0,
             external_bytes: 0,
+            shared_bytes: 0,
             modified_s: 0,
             position: 0,
         },

@@ -89,6 +89,15 @@ pub(crate) struct Array {
     /// While it has a hidden name, the one that users knew it by before, if any.
     #[serde(default)]
     pub known_as: Option<String>,
+    /// Whether it is a clone, or has ever been cloned.
+    #[serde(default)]
+    pub is_shared: bool,
+    /// When it last took bytes from another array, or 0.
+    #[serde(default)]
+    pub cloned_at: Version,
+    /// The [free bytes](crate::series::Sharing) that its series count for it.
+    #[serde(default)]
+    pub(super) free_bytes: u64,
 }
 
 impl Array {
@@ -118,6 +127,9 @@ impl Array {
             epochs: BTreeMap::from([(version, epoch)]),
             last_group: None,
             known_as: None,
+            is_shared: false,
+            cloned_at: Version(0),
+            free_bytes: 0,
         }
     }
 
@@ -192,9 +204,25 @@ impl Array {
         self.layers().iter().map(|map| map.live.external_bytes()).sum()
     }
 
-    /// The others, which count against a quota.
-    pub fn charged_bytes(&self) -> u64 {
+    /// The others, which are on flash.
+    pub fn resident_bytes(&self) -> u64 {
         self.stored_bytes().saturating_sub(self.external_bytes())
+    }
+
+    /// Those of them that another array pays for. Series still count what has been retired in bulk, or
+    /// lies under the overlay, so until that ends all of it is taken to have been free.
+    pub fn shared_bytes(&self) -> u64 {
+        let replaced_bytes = self.bytes_in_bulks() + self.overlaid_bytes;
+        self.free_bytes.saturating_sub(replaced_bytes).min(self.resident_bytes())
+    }
+
+    /// The rest, which count against a quota.
+    pub fn charged_bytes(&self) -> u64 {
+        self.resident_bytes() - self.shared_bytes()
+    }
+
+    pub fn bytes_in_bulks(&self) -> u64 {
+        self.layers().iter().map(|map| map.retired.bytes_in_bulks()).sum()
     }
 
     pub fn retired_entries(&self) -> usize {
@@ -457,6 +485,7 @@ impl Array {
             data_bytes: self.charged_bytes(),
             flash_bytes: 0,
             external_bytes: self.external_bytes(),
+            shared_bytes: self.shared_bytes(),
         }
     }
 
@@ -552,9 +581,9 @@ impl Array {
         for from in self.unneeded_epochs(horizon, held).collect::<Vec<_>>() {
             self.epochs.remove(&from);
         }
-        let passed = self.passed_by(horizon);
-        self.map.collect(passed, held, series, budget);
-        self.overlay.collect(passed, held, series, budget);
+        let mut edit = Edit::new(self.id, self.passed_by(horizon), series);
+        self.map.collect(&mut edit, held, budget);
+        self.overlay.collect(&mut edit, held, budget);
         budget.try_spend(self.steps_to_collect(held));
     }
 }

@@ -23,6 +23,10 @@ impl<'a> Edit<'a> {
     }
 
     pub(super) fn retire(&mut self, id: SeriesId, len: u64) -> u64 {
-        self.series.retire(id, len, self.version)
+        self.series.retire(id, self.array, len, self.version)
+    }
+
+    pub(super) fn release(&mut self, reference: &Reference) -> u64 {
+        self.series.release(reference, self.array, self.version)
     }
 }

@@ -105,6 +105,10 @@ impl LiveMap {
         &self.tiles.all
     }
 
+    pub(super) fn segments(&self) -> &Leaves<Segment> {
+        &self.segments
+    }
+
     pub fn entries(&self) -> usize {
         self.segments.len() + self.tiles.entries
     }
@@ -254,6 +258,20 @@ impl LiveMap {
             *if shared == len { &mut under.covered } else { &mut under.cut } += 1;
         }
         under
+    }
+
+    /// The parts of runs, tiles and members of mosaics that lie in `tile`, each with its entry's birth.
+    /// Too few if the budget runs out.
+    pub fn parts_under(&self, tile: &Tile, budget: &StepBudget) -> Vec<(Tile, Version)> {
+        let (grid, bounds) = (&self.grid, self.grid.bounds(tile));
+        let runs = self.segments_under(tile, budget).take_while(|_| budget.try_spend(8));
+        let runs = runs.filter_map(|(run, _)| {
+            Some((grid.restrict(&grid.tile_of_run(&run.piece()), &bounds, &tile.span)?, run.born))
+        });
+        let tiles = self.tiles_under(tile, budget).into_iter().flat_map(|(entry, part)| {
+            entry.members_meeting(grid, part, budget).map(|(_, part)| (part, entry.born))
+        });
+        runs.chain(tiles).collect()
     }
 
     /// Adds a segment where there is none.

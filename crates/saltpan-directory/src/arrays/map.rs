@@ -14,13 +14,13 @@ use super::edit::Edit;
 use super::live::LiveMap;
 use super::mosaic::{Mosaic, Mosaics};
 use super::retired::Retired;
-use super::segment::Segment;
+use super::segment::{Segment, within};
 use super::stamps::{Notes, Stamp};
 use super::tiles::{self, TileSegment};
 use crate::budget::{PIECE_STEPS, RETIRE_STEPS, StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, HOLE_BYTES};
 use crate::index::spans::length;
-use crate::series::SeriesTable;
+use crate::series::Reference;
 
 /// The most pieces in a page.
 pub(crate) const PAGE_PIECES: usize = 1024;
@@ -42,7 +42,7 @@ pub(crate) struct VersionedMap {
     zeroed: RangeMap<u64, Version>,
     /// The last version that retired a segment. From it on, `live` alone has the answer.
     pub(super) last_death: Version,
-    /// The memory of the series that `live` names. One that several arrays share counts for one of them.
+    /// The memory of the series that `live` names. One that was written for several arrays counts for one of them.
     series_bytes: u64,
     changes: ChangeLog,
     /// Present only while its array is being updated.
@@ -104,22 +104,33 @@ impl VersionedMap {
     }
 
     /// See [`Retired::collect`].
-    pub fn collect(
-        &mut self,
-        horizon: Version,
-        pins: &BTreeSet<Version>,
-        series: &mut SeriesTable,
-        budget: &StepBudget,
-    ) {
-        let grid = self.live.grid();
-        let no_longer_live = self.retired.collect(horizon, pins, grid, series, budget);
+    pub fn collect(&mut self, edit: &mut Edit, pins: &BTreeSet<Version>, budget: &StepBudget) {
+        let no_longer_live = self.retired.collect(edit, pins, self.live.grid(), budget);
         self.series_bytes = self.series_bytes.saturating_sub(no_longer_live);
+    }
+
+    /// Goes through the references that series count as live, of those entries at least that lie in `bytes`.
+    pub fn visit_counted(
+        &self,
+        bytes: &Range<u64>,
+        budget: &StepBudget,
+        mut visit: impl FnMut(&Reference),
+    ) {
+        let live = (self.live.segments(), self.live.tiles());
+        for (runs, tiles) in self.retired.bulks().chain([live]) {
+            let runs = within(runs, bytes.clone()).take_while(|_| budget.try_spend(4));
+            runs.for_each(|run| visit(&run.reference()));
+            let tiles = tiles::near(tiles, bytes, 0).flatten();
+            for tile in tiles.take_while(|it| budget.try_spend(8 + it.steps_to_open())) {
+                tile.visit_references(self.live.grid(), |it, _| visit(it));
+            }
+        }
     }
 
     /// Retires everything, at no cost for now.
     pub fn clear(&mut self, version: Version) {
-        let entries = self.live.entries();
-        self.retired.insert_in_bulk(self.live.take_all(), entries, version);
+        let size = (self.live.entries(), self.live.bytes());
+        self.retired.insert_in_bulk(self.live.take_all(), size, version);
         (self.zeroed, self.last_death) = (RangeMap::new(), version);
         self.changes.forget(version);
     }
@@ -147,9 +158,9 @@ impl VersionedMap {
         if found == 0 {
             return;
         } else if found > BULK_SEGMENTS {
-            let segments = self.live.cut_in_bulk(bytes);
-            let entries = segments.len();
-            self.retired.insert_in_bulk((segments, Default::default()), entries, edit.version);
+            let (bytes_before, segments) = (self.live.bytes(), self.live.cut_in_bulk(bytes));
+            let size = (segments.len(), bytes_before - self.live.bytes());
+            self.retired.insert_in_bulk((segments, Default::default()), size, edit.version);
             self.last_death = edit.version;
         }
         self.retire(edit, bytes);
@@ -446,12 +457,22 @@ impl VersionedMap {
         bytes: Range<u64>,
         budget: &'a StepBudget,
     ) -> impl Iterator<Item = Tile> {
+        let entries = self.tile_entries(version, bytes, budget);
+        let entries = entries.take_while(|it| budget.try_spend(4 * (it.count() as u64 - 1)));
+        entries.flat_map(|it| it.members().map(|it| it.tile))
+    }
+
+    /// Likewise, with each mosaic as one.
+    pub fn tile_entries<'a>(
+        &'a self,
+        version: Version,
+        bytes: Range<u64>,
+        budget: &'a StepBudget,
+    ) -> impl Iterator<Item = &'a TileSegment> {
         let retired = (version < self.last_death).then(|| self.retired.tiles(version));
         let all = retired.into_iter().flatten().chain([self.live.tiles()]);
         let near = all.flat_map(move |tiles| tiles::near(tiles, &bytes, 0).flatten());
-        near.take_while(|it| budget.try_spend(4 * it.count() as u64))
-            .filter(move |it| it.is_seen_by(version))
-            .flat_map(|it| it.members().map(|it| it.tile))
+        near.take_while(|_| budget.try_spend(4)).filter(move |it| it.is_seen_by(version))
     }
 
     /// Whether a page of `bytes` would look through more than so many tiles.
@@ -549,6 +570,7 @@ mod tests {
     use saltpan_proto::{ArraySpec, Axis, Index, SeriesId};
 
     use super::*;
+    use crate::series::SeriesTable;
 
     #[derive(Clone, Copy, Debug)]
     enum Form {
@@ -589,7 +611,12 @@ mod tests {
             };
             let collect = |map: &mut VersionedMap, horizon, pins: &[_]| {
                 let (pins, budget) = (pins.iter().copied().collect(), StepBudget::unlimited());
-                map.collect(Version(horizon), &pins, &mut SeriesTable::default(), &budget);
+                let mut series = SeriesTable::default();
+                map.collect(
+                    &mut Edit::new(ArrayId(1), Version(horizon), &mut series),
+                    &pins,
+                    &budget,
+                );
             };
             write(&mut map, unseen, 5);
             write(&mut map, successor, 5);

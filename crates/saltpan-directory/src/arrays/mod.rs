@@ -8,6 +8,7 @@ mod checks;
 mod closing;
 mod copies;
 mod edit;
+mod excerpt;
 mod gifts;
 mod holds;
 mod joining;
@@ -39,6 +40,7 @@ pub(crate) use self::array::{Array, Epoch, kind};
 pub(crate) use self::capture::{Capture, SavedRecord};
 use self::copies::Copies;
 pub(crate) use self::edit::Edit;
+pub(crate) use self::excerpt::Excerpt;
 use self::gifts::Gifts;
 use self::holds::Holds;
 pub(crate) use self::live::{LiveMap, MAX_COMPACTED_SEGMENTS, Split, Under};
@@ -192,6 +194,21 @@ impl Arrays {
         };
     }
 
+    /// Notes that an array has a clone. That is no change to the array.
+    pub fn mark_cloned(&mut self, id: ArrayId) {
+        if let Some(array) = self.by_id.get_mut(&id).filter(|it| !it.is_shared) {
+            Arc::make_mut(array).is_shared = true;
+        }
+    }
+
+    /// Charges a clone's owner for so many bytes fewer. Nor is that a change to the array.
+    pub fn change_shared_bytes(&mut self, id: ArrayId, change: i64) {
+        let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
+        let old = array.owners_cost();
+        array.free_bytes = array.free_bytes.saturating_add_signed(change);
+        self.usage.recharge(owner_of(array), old, array.owners_cost());
+    }
+
     /// The one way to change anything else of an array, so that the totals and indexes stay true.
     pub fn update(&mut self, id: ArrayId, change: impl FnOnce(&mut Array)) {
         let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
@@ -281,6 +298,11 @@ impl Arrays {
     /// Those that keep a version other than the newest, as every deleted array does.
     pub fn old(&self) -> impl Iterator<Item = &Array> {
         self.with_old_versions.iter().filter_map(|&id| self.get(id))
+    }
+
+    /// Those with overwritten data that no collection has looked at.
+    pub fn with_garbage(&self) -> impl Iterator<Item = &Array> {
+        self.with_garbage.iter().filter_map(|&id| self.get(id))
     }
 
     /// Notes that a snapshot of user `uid` no longer holds an array's `version`.

@@ -125,6 +125,8 @@ pub(crate) struct Retired {
     /// The others, by the first and last pin that see them. They are not looked at again until one
     /// of those two goes, so a long reader costs each collection nothing.
     parked: BTreeMap<(Version, Version), Parked>,
+    #[serde(default)]
+    bytes_in_bulks: u64,
 }
 
 impl Retired {
@@ -137,14 +139,24 @@ impl Retired {
         !self.bulks.is_empty()
     }
 
+    pub fn bytes_in_bulks(&self) -> u64 {
+        self.bytes_in_bulks
+    }
+
+    /// The entries that their series still count as live.
+    pub fn bulks(&self) -> impl Iterator<Item = (&Leaves<Segment>, &Leaves<TileSegment>)> {
+        self.bulks.iter().map(|bulk| (&bulk.segments, &bulk.tiles))
+    }
+
     /// Takes no longer for many segments than for few.
     pub fn insert_in_bulk(
         &mut self,
         (segments, tiles): (Leaves<Segment>, Leaves<TileSegment>),
-        entries: usize,
+        (entries, bytes): (usize, u64),
         died: Version,
     ) {
         if entries > 0 {
+            self.bytes_in_bulks += bytes;
             self.entries_in_bulks += entries;
             self.bulks.push_back(Bulk { died, segments, tiles });
         }
@@ -166,43 +178,37 @@ impl Retired {
     }
 
     /// Frees a segment or a tile. Says how many steps its series took.
-    fn free(&mut self, key: Key, grid: &Grid, series: &mut SeriesTable, now: Version) -> u64 {
+    fn free(&mut self, key: Key, grid: &Grid, edit: &mut Edit) -> u64 {
         if let Some(dead) = self.segments.remove(key) {
-            return series.release(&dead.segment().reference(), now);
+            return edit.release(&dead.segment().reference());
         }
-        self.free_tile(key, grid, series, now)
+        self.free_tile(key, grid, edit)
     }
 
-    fn free_tile(&mut self, key: Key, grid: &Grid, series: &mut SeriesTable, now: Version) -> u64 {
+    fn free_tile(&mut self, key: Key, grid: &Grid, edit: &mut Edit) -> u64 {
         let Some(tile) = self.tiles.remove(key) else { return 0 };
         self.entries_in_tables -= tile.entries() - ENTRIES_PER_TILE;
         let mut steps = 0;
-        tile.visit_references(grid, |it, _| steps += series.release(it, now));
+        tile.visit_references(grid, |it, _| steps += edit.release(it));
         steps
     }
 
     /// Makes way for a segment or tile that dies now.
     fn note_death(&mut self, key: Key, edit: &mut Edit, grid: &Grid) {
-        self.free_unseen(key, grid, edit.series, edit.version);
+        self.free_unseen(key, grid, edit);
         self.recent.push_back((edit.version, key));
     }
 
     /// Frees what has this key, if no version has it. Says how many steps that took.
-    fn free_unseen(
-        &mut self,
-        key: Key,
-        grid: &Grid,
-        series: &mut SeriesTable,
-        now: Version,
-    ) -> u64 {
+    fn free_unseen(&mut self, key: Key, grid: &Grid, edit: &mut Edit) -> u64 {
         let mut steps = 0;
         if let Some(dead) = self.segments.get(key).filter(|it| it.died == it.born) {
-            steps += RETIRE_STEPS + series.release(&dead.segment().reference(), now);
+            steps += RETIRE_STEPS + edit.release(&dead.segment().reference());
             self.segments.remove(key);
         }
         if let Some(dead) = self.tiles.get(key).filter(|it| it.died == Some(it.born)) {
             steps += Entry::Tile(dead).steps();
-            steps += self.free_tile(key, grid, series, now);
+            steps += self.free_tile(key, grid, edit);
         }
         steps
     }
@@ -291,17 +297,16 @@ impl Retired {
         }
     }
 
-    /// Frees the segments that died by `horizon` and that none of `pins` sees, while the budget
+    /// Frees the segments that died by the edit's version and that none of `pins` sees, while the budget
     /// lasts. Gives the memory of the series that it has found to have no live bytes left.
     pub fn collect(
         &mut self,
-        horizon: Version,
+        edit: &mut Edit,
         pins: &BTreeSet<Version>,
         grid: &Grid,
-        series: &mut SeriesTable,
         budget: &StepBudget,
     ) -> u64 {
-        let mut no_longer_live = 0;
+        let (horizon, mut no_longer_live) = (edit.version, 0);
         self.parked.retain(|(first, last), parked| {
             let still_pinned = pins.contains(first) && pins.contains(last);
             if !still_pinned {
@@ -313,7 +318,7 @@ impl Retired {
             && let Some((key, died, was_in_bulk)) = self.next_passed(horizon)
         {
             if !was_in_bulk {
-                budget.try_spend(self.free_unseen(key, grid, series, horizon));
+                budget.try_spend(self.free_unseen(key, grid, edit));
                 // That was the one whose turn it is. A successor has a turn of its own.
                 if died == key.2 {
                     continue;
@@ -327,19 +332,19 @@ impl Retired {
             budget.try_spend(entry.steps());
             if was_in_bulk {
                 entry.visit_references(grid, |it| {
-                    no_longer_live += series.retire(it.series, it.len, horizon);
+                    no_longer_live += edit.retire(it.series, it.len);
                 });
             }
             let mut seeing = pins.range(versions);
             if let Some(&first) = seeing.next() {
                 let last = *seeing.next_back().unwrap_or(&first);
                 let mut cost = Cost { memory_bytes: entry.memory_bytes(), ..Cost::default() };
-                entry.visit_references(grid, |it| cost = cost + cost_of(it, series));
+                entry.visit_references(grid, |it| cost = cost + cost_of(it, edit.series));
                 let parked = self.parked.entry((first, last)).or_default();
                 parked.keys.push(key);
                 parked.cost = parked.cost + cost;
             } else {
-                budget.try_spend(self.free(key, grid, series, horizon));
+                budget.try_spend(self.free(key, grid, edit));
             }
         }
         budget.try_spend(4 * self.parked.len() as u64);
@@ -367,6 +372,7 @@ impl Retired {
             let (born, died) = life(segment.born);
             let dead = Dead::new(Segment { born, ..segment }, died);
             let key = dead.key();
+            self.bytes_in_bulks = self.bytes_in_bulks.saturating_sub(dead.len);
             self.segments.insert(dead);
             self.entries_in_bulks -= 1;
             key
@@ -376,6 +382,7 @@ impl Retired {
             let (born, died) = life(tile.born);
             let dead = TileSegment { born, died: Some(died), ..tile };
             let key = dead.key();
+            self.bytes_in_bulks = self.bytes_in_bulks.saturating_sub(dead.len);
             self.entries_in_bulks -= dead.entries();
             self.entries_in_tables += dead.entries() - ENTRIES_PER_TILE;
             self.tiles.insert(dead);
@@ -404,6 +411,6 @@ fn cost_of(reference: &Reference, series: &SeriesTable) -> Cost {
         memory_bytes: series.get(reference.series).map_or(0, part) as u64,
         data_bytes: reference.charged_bytes(),
         flash_bytes: series.flash_bytes(reference.series, reference.len),
-        external_bytes: 0,
+        ..Cost::default()
     }
 }

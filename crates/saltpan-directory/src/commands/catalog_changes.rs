@@ -1,6 +1,6 @@
 //! Which module makes each change to the catalog, and freeing what has been deleted.
 
-use saltpan_proto::{ArrayId, CatalogChange, Error, Result, TxnId, User};
+use saltpan_proto::{ArrayId, CatalogChange, Error, Reason, Result, TxnId, User};
 
 use crate::Directory;
 use crate::arrays::Metadata;
@@ -33,7 +33,11 @@ impl Directory {
             }
             CatalogChange::Truncate { lengths } => self.truncate(user, &lengths, budget)?,
             CatalogChange::Reflink { source, version, name, bytes } => {
-                self.reflink(user, (source, version), &name, &bytes, budget)?;
+                let attempt = self.reflink(user, (source, version), &name, &bytes, budget);
+                return attempt.map_err(|error| match budget.is_spent() {
+                    true => Reason::TooLarge.error("this is too much to share in one change"),
+                    false => error,
+                });
             }
             CatalogChange::CreateSnapshot { name, prefix } => {
                 return self.snapshot((txn, user), name, prefix, budget);
@@ -75,7 +79,9 @@ impl Directory {
     }
 
     pub(crate) fn has_anything_to_free(&self) -> bool {
-        self.arrays.tree.deleted_tops().next().is_some() || self.has_discarded_snapshots()
+        self.arrays.tree.deleted_tops().next().is_some()
+            || self.has_discarded_snapshots()
+            || self.series.has_unsettled()
     }
 
     pub(crate) fn go_on_freeing(&mut self) {

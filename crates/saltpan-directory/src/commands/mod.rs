@@ -2,6 +2,7 @@
 
 pub(crate) mod abandoned;
 pub(crate) mod catalog_changes;
+mod clones;
 pub(crate) mod commit;
 mod conditions;
 pub(crate) mod cuts;

@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::{
-    ArrayId, Axis, Error, Index, MovedBytes, Piece, Result, Revision, Source, Tile, TxnId,
+    ArrayId, Axis, Error, Index, MovedBytes, Piece, Result, Revision, Source, Tile, TxnId, Version,
 };
 
 use crate::Directory;
@@ -51,11 +51,12 @@ impl Directory {
                 return Ok(Some(self.merge_to_stage(id, moved.source)));
             }
             let cutter = whole(source);
-            let replaced_bytes = if source.spec.bytes() == target.spec.bytes() {
+            let replaced_bytes = if source.spec.bytes() == target.spec.bytes() && !target.is_shared
+            {
                 target.charged_bytes()
             } else {
                 // Too many entries to count must not refuse it. The target's owner then needs more room.
-                target.map.live.under(&cutter, &counting).charged_bytes()
+                self.shares().freed_under(target, &cutter, &counting)
             };
             let growth_bytes = i128::from(source.charged_bytes()) - i128::from(replaced_bytes);
             let MovedBytes { source: id, target } = moved;
@@ -102,6 +103,9 @@ impl Directory {
                 "array {name:?} is not a hidden one of user {}, so its bytes cannot be moved; copy them",
                 user.uid
             )));
+        } else if source.cloned_at > Version(0) {
+            let problem = format!("array {name:?} is a clone, so its bytes cannot be moved");
+            return Err(Error::bad_value(problem));
         } else if !source.is_laid_out_like(target) || source.spec.bytes() == 0 {
             let problem = format!("array {name:?} is empty, or not laid out like its target");
             return Err(Error::bad_value(problem));
@@ -131,7 +135,7 @@ impl Directory {
     /// keeps that list short.
     pub(crate) fn forget_gone_uses(&mut self, from: Staging, moved: impl Iterator<Item = Source>) {
         for id in moved.filter(|_| from.is_lent).filter_map(Source::series) {
-            self.series.make_shareable(id, |array| self.arrays.get(array).is_some());
+            self.series.forget_gone_uses(id, |array| self.arrays.get(array).is_some());
         }
     }
 

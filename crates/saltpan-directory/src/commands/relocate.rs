@@ -93,6 +93,8 @@ impl Directory {
             return Ok(unprotected);
         }
         let pieces = Piece::joined(pieces);
+        let rewritten = pieces.iter().map(|it| grid.tile_of_run(it)).chain(tiles.iter().cloned());
+        let followers = self.followers(array, rewritten, read_at);
         if !self.shares().has_room_to_remap(array, &pieces, &series, tiles.len()) {
             return Ok(Attempt::Crowded);
         } else if array.map.live.tiles().len() > 0 {
@@ -112,6 +114,7 @@ impl Directory {
             tiles.iter().for_each(|tile| array.map.remap_tile(&mut edit, tile, read_at));
             array.open_epoch(edit.version);
         });
+        self.follow(id, followers);
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         Ok(Attempt::Published(Vec::new()))
     }

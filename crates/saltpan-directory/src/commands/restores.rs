@@ -21,7 +21,12 @@ use crate::commands::draft::Plan;
 /// What a rename does to an owner of overdrawn arrays.
 #[derive(Default)]
 struct Exchange {
+    /// What they are charged for those arrays now.
+    charged_bytes: u64,
+    /// What they will be, once the sources that it replaces are gone.
     restored_bytes: u64,
+    /// What those arrays share with sources that stay, and may come to be charged for.
+    shared_bytes: u64,
     replaced_bytes: u64,
     /// What their snapshots pay for, of the bytes that the restored arrays share with them.
     paid_twice_bytes: u64,
@@ -36,10 +41,12 @@ impl Directory {
         added_bytes: u64,
     ) -> bool {
         let owner = target.access.owner;
+        let overdrawn = self.overdrawn.keys().filter_map(|&id| self.arrays.get(id));
+        let own = overdrawn.filter(|it| it.access.owner == owner).map(Array::charged_bytes);
         self.arrays.tree.is_hidden(target.id)
-            && source.access.owner == owner
             && source.snapshots.contains_key(&version)
-            && self.shares().needs_overdraft(owner, added_bytes)
+            && self.shares().has_quota(owner)
+            && self.shares().needs_overdraft(owner, own.sum(), added_bytes)
     }
 
     /// Checks the owner's other limits. A refusal names the quota too, which may be the next to refuse.
@@ -107,7 +114,16 @@ impl Directory {
             };
             let (owner, bytes) = (array.access.owner, array.charged_bytes());
             let exchange = exchanges.entry(owner).or_default();
+            exchange.charged_bytes += bytes;
             exchange.restored_bytes += bytes;
+            match self.arrays.existing(source).ok().filter(|_| plan.tree.is_deleted(source)) {
+                // If that is a clone too, its origin goes on paying.
+                Some(replaced) => {
+                    exchange.restored_bytes +=
+                        array.shared_bytes().saturating_sub(replaced.shared_bytes());
+                }
+                None => exchange.shared_bytes += array.shared_bytes(),
+            }
             if sources.insert(source) {
                 exchange.paid_twice_bytes += self.arrays.snapshots_bytes(source, owner).min(bytes);
             }
@@ -123,15 +139,21 @@ impl Directory {
                 exchange.and_modify(|it| it.replaced_bytes += array.charged_bytes());
             }
         }
-        let mut growing = exchanges.iter().filter(|(_, it)| it.restored_bytes > it.replaced_bytes);
-        let checked = growing.try_for_each(|(&owner, it)| {
-            let added_bytes =
-                (it.restored_bytes - it.replaced_bytes).saturating_sub(it.paid_twice_bytes);
-            if added_bytes == 0 && self.shares().arrays_fit_quota(owner, it.replaced_bytes) {
-                return Ok(());
-            }
-            self.shares().check_quota(owner, it.restored_bytes, added_bytes)
-        });
+        let is_growing = |it: &Exchange| it.restored_bytes + it.shared_bytes > it.replaced_bytes;
+        let checked =
+            exchanges.iter().filter(|it| is_growing(it.1)).try_for_each(|(&owner, it)| {
+                let net_bytes = it.restored_bytes.saturating_sub(it.replaced_bytes);
+                let added_bytes = net_bytes.saturating_sub(it.paid_twice_bytes);
+                let freed_bytes =
+                    (it.charged_bytes + it.replaced_bytes).saturating_sub(it.restored_bytes);
+                if added_bytes == 0
+                    && it.shared_bytes == 0
+                    && self.shares().arrays_fit_quota(owner, freed_bytes)
+                {
+                    return Ok(());
+                }
+                self.shares().check_quota(owner, it.charged_bytes, added_bytes)
+            });
         checked.map(|()| restored).map_err(|why| Reason::Quota.error(why.to_string()))
     }
 }

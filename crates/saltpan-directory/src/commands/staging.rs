@@ -209,7 +209,7 @@ impl Directory {
         };
         staged.array = id;
         staging.map_or(Ok(()), |it| it.map.charge_for(&staged.pieces, !appends, budget))?;
-        let (below, above) = (&target.map.live, staging.map(|staging| &staging.map.live));
+        let above = staging.map(|staging| &staging.map.live);
         let (mut added_bytes, mut replaced_bytes, mut counted_steps) = (0, 0, 0);
         let pieces = staged.pieces.iter().filter(|piece| piece.source != Source::Hole);
         for tile in pieces.map(|it| grid.tile_of_run(it)).chain(staged.tiles.iter().cloned()) {
@@ -220,8 +220,10 @@ impl Directory {
                 // Too few, if an earlier part covered a hole here. Then the batch is charged more.
                 // Likewise if it covers too many entries to count, which must not refuse it.
                 let counting = StepBudget::of_steps(COUNTING_STEPS.saturating_sub(counted_steps));
-                replaced_bytes +=
-                    below.under(&tile, &counting).charged_bytes().saturating_sub(earlier.bytes);
+                replaced_bytes += self
+                    .shares()
+                    .freed_under(target, &tile, &counting)
+                    .saturating_sub(earlier.bytes);
                 counted_steps += counting.used();
             }
         }

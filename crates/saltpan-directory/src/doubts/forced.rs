@@ -26,7 +26,9 @@ impl Directory {
         match query {
             Query::Begin(begins) => begins.iter().try_for_each(|it| check(it.user.uid))?,
             Query::Pin(pin) => check(pin.user.uid)?,
-            Query::Changed { user, .. } | Query::Written { user, .. } => check(user.uid)?,
+            Query::Changed { user, .. }
+            | Query::Written { user, .. }
+            | Query::Shared { user, .. } => check(user.uid)?,
             Query::Array { .. }
             | Query::Group { .. }
             | Query::Arrays(_)

@@ -192,7 +192,7 @@ impl Directory {
             let (source, budget) = ((original.id, version), StepBudget::unlimited());
             // Only its owner may fill a hidden array.
             let user = User { uid: original.access.owner, ..operator() };
-            self.without_limits(|it| it.reflink(&user, source, &name, &bytes, &budget))
+            self.without_limits(|it| it.reflink(&user, source, &name, &bytes, &budget)).map(drop)
         });
         if copied.is_err() {
             copies.values().for_each(|&id| self.remove(id));
@@ -219,6 +219,7 @@ impl Directory {
                 modified_s,
                 position,
                 external_bytes: 0,
+                shared_bytes: 0,
             },
         );
     }

@@ -319,6 +319,7 @@ fn open(arrays: &Arrays, array: &Array, epoch: Epoch, intent: &Intent) -> Result
         modified_s: 0,
         position: 0,
         external_bytes: 0,
+        shared_bytes: 0,
     };
     Ok(Opened { array, selection, shape, last_change })
 }

@@ -91,6 +91,9 @@ impl Directory {
             Query::Accesses { arrays, version, is_kept } => Answer::Accesses(
                 arrays.iter().map(|&id| self.arrays.accesses_to(id, *version, *is_kept)).collect(),
             ),
+            Query::Shared { user, arrays, bytes } => {
+                Answer::Shared(self.is_shared(user, *arrays, bytes, &StepBudget::full(ANSWERING)))
+            }
             Query::Givers { uid } => Answer::Givers(self.arrays.gifts.givers_to(*uid)),
             Query::Purged { snapshot, after } => Answer::Purged(self.purged_from(snapshot, after)?),
             Query::Landed { txn, arrays, since } => {

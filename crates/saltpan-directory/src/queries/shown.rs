@@ -40,7 +40,10 @@ impl Directory {
             (_, Ok(answer)) if names_garbage(answer) => self.version,
             (Query::Granted { .. }, Err(_)) => self.version,
             // These are asked at a version that a begin has given.
-            (Query::Map { .. } | Query::Losses { .. } | Query::Series(_), _) => Version(0),
+            (
+                Query::Map { .. } | Query::Losses { .. } | Query::Series(_) | Query::Shared { .. },
+                _,
+            ) => Version(0),
             // A begin follows a grant, and `Refuse` gives the word on an outcome.
             (Query::Granted { .. } | Query::Outcome { .. } | Query::BatchUser { .. }, _) => {
                 Version(0)

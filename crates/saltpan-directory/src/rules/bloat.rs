@@ -51,6 +51,7 @@ impl Bloat<'_> {
         array.target.is_none()
             && !array.has_overlay()
             && array.snapshots.is_empty()
+            && array.shared_bytes() == 0
             && array.map.live.bytes().saturating_mul(8) > self.directory.shares().free_flash_bytes()
             && self.directory.arrays.holds.open_on(array).next().is_none()
     }

@@ -148,7 +148,16 @@ impl Named<'_> {
         let spec = ArraySpec { name, attrs, dims, storage, ..spec.clone() };
         let (written_bytes, position) = (self.record.stored_bytes(), self.visit.node.position);
         let external_bytes = self.record.external_bytes();
-        ArrayInfo { id, spec, access, written_bytes, modified_s, position, external_bytes }
+        ArrayInfo {
+            id,
+            spec,
+            access,
+            written_bytes,
+            modified_s,
+            position,
+            external_bytes,
+            shared_bytes: self.record.shared_bytes(),
+        }
     }
 
     pub fn group_info(self, with_attrs: bool) -> GroupInfo {

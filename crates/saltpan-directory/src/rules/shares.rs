@@ -10,7 +10,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
 use saltpan_proto::status::UserStatus;
-use saltpan_proto::{Error, Piece, Reason, Result, Series, Size, Source, TxnId, User};
+use saltpan_proto::{
+    Error, Piece, Reason, Result, Series, Size, Source, Tile, TxnId, User, Version,
+};
 
 use crate::arrays::{Array, Arrays, Epoch};
 use crate::budget::StepBudget;
@@ -18,7 +20,7 @@ use crate::catalog::Catalog;
 use crate::footprint::{ENTRY_BYTES, weight_of};
 use crate::index::spans::length;
 use crate::nodes::Nodes;
-use crate::rules::writes::{by_array, under_writes};
+use crate::rules::writes::{by_array, outline_of_writes, under_writes};
 use crate::series::SeriesTable;
 use crate::usage::{Account, Cost, LAPSES};
 
@@ -368,6 +370,7 @@ impl Shares<'_> {
         let arrays = || commit.writes.iter().filter_map(|write| self.arrays.get(write.array));
         let owners: BTreeSet<_> = arrays().map(|it| it.access.owner).collect();
         arrays().any(|it| it.next_death().is_some() && !self.has_flash(it.access.owner, 0))
+            || arrays().any(|it| it.cloned_at > Version(0) && it.bytes_in_bulks() > 0)
             || owners.into_iter().any(|owner| self.may_soon_pay_less(owner, budget))
     }
 
@@ -399,7 +402,7 @@ impl Shares<'_> {
             let array = self.arrays.existing(id)?;
             if is_limited(array.access.owner) {
                 *growth.entry(array.access.owner).or_insert(table_bytes.into()) +=
-                    growth_bytes(array, writes, budget);
+                    self.growth_bytes(array, writes, budget);
             }
         }
         budget.check()?;
@@ -441,13 +444,15 @@ impl Shares<'_> {
         Err(Error::no_space(Limit::Flash.reached_by(uid)))
     }
 
-    /// Whether a restore's `added_bytes` are too many for a quota, but might fit once it has replaced
-    /// all of the user's arrays.
-    pub fn needs_overdraft(self, uid: u32, added_bytes: u64) -> bool {
+    /// Whether a restore's `added_bytes` are too many for a quota, but might pass once it has replaced
+    /// all of the user's arrays. It has `overdrawn_bytes` already.
+    pub fn needs_overdraft(self, uid: u32, overdrawn_bytes: u64, added_bytes: u64) -> bool {
         let stored_bytes = self.arrays.usage.of(uid, Account::Arrays).data_bytes;
+        let replaceable_bytes = stored_bytes.saturating_sub(overdrawn_bytes);
         self.quota(uid).is_some_and(|quota| {
             self.quota_used_bytes(uid).saturating_add(added_bytes) > quota
-                && stored_bytes.saturating_add(added_bytes) <= quota.saturating_mul(2)
+                && stored_bytes.saturating_add(added_bytes)
+                    <= quota.max(replaceable_bytes).saturating_mul(2)
         })
     }
 
@@ -559,6 +564,7 @@ impl Shares<'_> {
                 directory_bytes: total.memory_bytes,
                 at_limit: self.limits_reached(uid),
                 external_bytes: total.external_bytes,
+                shared_bytes: total.shared_bytes,
             }
         };
         uids.into_iter().map(|uid| (uid, status(uid))).collect()
@@ -690,6 +696,10 @@ impl Shares<'_> {
             && pinned.flash_bytes.min(pinned.data_bytes) <= quota_bytes.max(LEAST_PINNED_BYTES)
     }
 
+    pub fn has_quota(self, uid: u32) -> bool {
+        self.quota(uid).is_some()
+    }
+
     fn quota(self, uid: u32) -> Option<u64> {
         self.nodes.membership.quotas.get(&uid).copied()
     }
@@ -724,17 +734,51 @@ impl Shares<'_> {
         });
         covered.sum()
     }
-}
 
-/// How much these writes add to their array's written bytes.
-fn growth_bytes(array: &Array, mut writes: Vec<&ArrayWrite>, budget: &StepBudget) -> i128 {
-    let live = &array.map.live;
-    let runs = writes.iter().flat_map(|write| &write.pieces);
-    let runs = runs.map(|piece| (piece.source, length(&piece.bytes)));
-    let tiles = writes.iter().flat_map(|write| &write.tiles);
-    let all = runs.chain(tiles.map(|tile| (tile.source, live.grid().len(tile))));
-    let stored = all.filter(|&(source, _)| source != Source::Hole && !source.is_external());
-    let added: i128 = stored.map(|(_, len)| i128::from(len)).sum();
-    writes.retain(|write| write.appended_rows.is_none());
-    added - i128::from(under_writes(live, &writes, budget).charged_bytes())
+    /// How much these writes add to what their array's owner pays for.
+    fn growth_bytes(
+        self,
+        array: &Array,
+        mut writes: Vec<&ArrayWrite>,
+        budget: &StepBudget,
+    ) -> i128 {
+        let grid = array.map.live.grid();
+        let runs = writes.iter().flat_map(|write| &write.pieces);
+        let runs = runs.map(|piece| (piece.source, length(&piece.bytes)));
+        let tiles = writes.iter().flat_map(|write| &write.tiles);
+        let all = runs.chain(tiles.map(|tile| (tile.source, grid.len(tile))));
+        let stored = all.filter(|&(source, _)| source != Source::Hole && !source.is_external());
+        let added: i128 = stored.map(|(_, len)| i128::from(len)).sum();
+        writes.retain(|write| write.appended_rows.is_none());
+        let outline = outline_of_writes(grid, &writes, budget);
+        added - outline.map(|it| i128::from(self.freed_under(array, &it, budget))).sum::<i128>()
+    }
+
+    /// How many bytes an array's owner no longer pays for once a tile of it is overwritten: not those that
+    /// are free, nor those that another array of theirs may have. Too few if the budget runs out.
+    pub fn freed_under(self, array: &Array, tile: &Tile, budget: &StepBudget) -> u64 {
+        let live = &array.map.live;
+        if !array.is_shared {
+            return live.under(tile, budget).charged_bytes();
+        }
+        let mut by_series = BTreeMap::<_, u64>::new();
+        for (part, _) in live.parts_under(tile, budget) {
+            if let Some(id) = part.source.series().filter(|it| !it.is_external()) {
+                *by_series.entry(id).or_default() += live.grid().len(&part);
+            }
+        }
+        let is_owners =
+            |id| self.arrays.existing(id).is_ok_and(|it| it.access.owner == array.access.owner);
+        let freed = by_series.into_iter().map_while(|(id, len)| {
+            let Some(sharing) = self.series.get(id).and_then(|it| it.sharing.as_ref()) else {
+                return Some(len);
+            };
+            budget.try_spend(8 * sharing.clones().len() as u64).then(|| {
+                let own = sharing.relatives_of(array.id).filter(|it| is_owners(it.0));
+                let free_bytes = sharing.get(array.id).map_or(0, |it| it.free_bytes);
+                len.saturating_sub(own.map(|it| it.1).fold(free_bytes, u64::saturating_add))
+            })
+        });
+        freed.sum()
+    }
 }

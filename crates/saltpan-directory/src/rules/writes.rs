@@ -44,22 +44,31 @@ pub(crate) fn steps_to_outline(grid: &Grid, tiles: usize) -> u64 {
     tiles as u64 * TILE_STEPS * grid.lengths().len() as u64
 }
 
-/// What lies under some writes to one array. It searches along their outline, since a search for each
-/// of a job's tiles would pass the same entries again and again. Once the budget is spent, it is too little.
-pub(crate) fn under_writes(live: &LiveMap, writes: &[&ArrayWrite], budget: &StepBudget) -> Under {
+/// The [`outline`] of some writes to one array. A search for each of a job's tiles would pass the same
+/// entries again and again. Once the budget is spent, it is too little.
+pub(crate) fn outline_of_writes<'a>(
+    grid: &Grid,
+    writes: &[&ArrayWrite],
+    budget: &'a StepBudget,
+) -> impl Iterator<Item = Tile> + use<'a> {
     let tiles: Vec<_> = writes.iter().flat_map(|write| &write.tiles).cloned().collect();
     let runs = writes.iter().flat_map(|write| &write.pieces).cloned();
+    let has_steps = budget.try_spend(steps_to_outline(grid, tiles.len()));
+    let parts = has_steps.then(|| outline(grid, runs, tiles));
+    parts.into_iter().flatten().take_while(|_| budget.try_spend(1))
+}
+
+/// What lies under that.
+pub(crate) fn under_writes(live: &LiveMap, writes: &[&ArrayWrite], budget: &StepBudget) -> Under {
     let mut all = Under::default();
-    if budget.try_spend(steps_to_outline(live.grid(), tiles.len())) {
-        for part in outline(live.grid(), runs, tiles).iter().take_while(|_| budget.try_spend(1)) {
-            let Under { bytes, external_bytes, covered, cut } = live.under(part, budget);
-            all = Under {
-                bytes: all.bytes + bytes,
-                external_bytes: all.external_bytes + external_bytes,
-                covered: all.covered + covered,
-                cut: all.cut + cut,
-            };
-        }
+    for part in outline_of_writes(live.grid(), writes, budget) {
+        let Under { bytes, external_bytes, covered, cut } = live.under(&part, budget);
+        all = Under {
+            bytes: all.bytes + bytes,
+            external_bytes: all.external_bytes + external_bytes,
+            covered: all.covered + covered,
+            cut: all.cut + cut,
+        };
     }
     all
 }

@@ -150,6 +150,7 @@ fn may_join(directory: &Directory, array: &Array) -> bool {
         && !array.has_overlay()
         && array.snapshots.is_empty()
         && array.pinners().is_empty()
+        && array.shared_bytes() == 0
         && !directory.shares().could_double(array.access.owner, false)
 }
 
@@ -163,7 +164,8 @@ fn short_series(
 ) -> Option<Range<u64>> {
     let window = number * WINDOW_BYTES..(number + 1) * WINDOW_BYTES;
     let is_short = |run: &Segment| {
-        let is_whole = |it: &Record| it.series.bytes() == run.len && it.uses.len() == 1;
+        let is_whole =
+            |it: &Record| it.series.bytes() == run.len && it.uses.len() <= 1 + it.clone_count();
         run.len <= WINDOW_BYTES / LEAST_JOINED as u64
             && run.born <= quiet
             && directory.series.get(run.series).is_some_and(is_whole)
@@ -204,6 +206,8 @@ pub(super) fn is_window_due(
 ) -> bool {
     let array = directory.arrays.get(id).filter(|array| can_be_compacted(directory, array));
     array.is_some_and(|array| match array.map.live.fragmented_window(number) {
+        // Its origin has the same fragments, and takes it along.
+        Some(window) if array.shared_bytes() > 0 && window.touched <= array.cloned_at => false,
         Some(window) => {
             window.touched <= quiet
                 || window.commits >= BUSY_COMMITS

@@ -5,11 +5,13 @@ mod holdings;
 mod narrow;
 mod record;
 mod refcounts;
+mod sharing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use imbl::OrdSet;
 use itertools::Itertools;
 use saltpan_proto::{
     ArrayId, Extent, ExtentId, Garbage, Holder, NodeId, Series, SeriesId, SeriesKey, ShardKey,
@@ -23,14 +25,15 @@ use self::holdings::Holdings;
 use self::narrow::NarrowBytes;
 pub(crate) use self::record::{DeadBytes, Record, check_shape, malformed};
 pub(crate) use self::refcounts::Reference;
-use crate::budget::{SERIES_STEPS, steps_to_scan};
-use crate::footprint::{charge_for_series, weight_of_series};
+pub(crate) use self::sharing::{Origin, Sharing};
+use crate::budget::{SERIES_STEPS, SETTLING_STEPS, StepBudget, steps_to_scan};
+use crate::footprint::{CLONE_BYTES, charge_for_clone, charge_for_series, weight_of_series};
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::sets::set_member;
 use crate::index::spans::hull;
 
-/// The most arrays that share one series.
-const MAX_USES: usize = 16;
+/// A series that lists this many arrays, besides clones, forgets those that are gone.
+const MANY_USES: usize = 16;
 
 /// The id is repeated beside the pointer, so that a search reads no record but the one it wants.
 type Filed = (SeriesId, Arc<Record>);
@@ -50,8 +53,14 @@ pub(crate) struct SeriesTable {
     liveness: Liveness,
     /// Shards that their holders have lost, by the open transaction that placed them.
     missing: BTreeMap<TxnId, BTreeSet<(NodeId, ShardName)>>,
+    /// Those whose clones may have to be charged anew.
+    #[serde(default)]
+    unsettled: OrdSet<SeriesId>,
     #[serde(skip)]
     indexes: Indexes,
+    /// By clone, how the command being applied has changed its free bytes.
+    #[serde(skip)]
+    free_changes: BTreeMap<ArrayId, i64>,
     /// Shards that the command being applied has unlisted.
     #[serde(skip)]
     freed: Vec<(NodeId, Garbage)>,
@@ -86,8 +95,8 @@ impl Indexes {
         self.narrow.count(record, add);
         set_member(&mut self.wasteful, series.id, add && !record.wasteful.is_empty());
         self.extents = self.extents.wrapping_add_signed(sign * series.extents().count() as i64);
-        self.memory_bytes =
-            self.memory_bytes.wrapping_add_signed(sign * weight_of_series(series) as i64);
+        let weight = weight_of_series(series) + record.clone_count() as u64 * CLONE_BYTES;
+        self.memory_bytes = self.memory_bytes.wrapping_add_signed(sign * weight as i64);
         self.count_dead(record, add);
     }
 
@@ -125,14 +134,16 @@ impl<'de> Deserialize<'de> for SeriesTable {
             records: Leaves<Filed>,
             liveness: Liveness,
             missing: BTreeMap<TxnId, BTreeSet<(NodeId, ShardName)>>,
+            #[serde(default)]
+            unsettled: OrdSet<SeriesId>,
         }
-        let Stored { records, liveness, missing } = Stored::deserialize(deserializer)?;
+        let Stored { records, liveness, missing, unsettled } = Stored::deserialize(deserializer)?;
         let mut indexes = Indexes::default();
         for (_, record) in records.iter() {
             check_shape(&record.series).map_err(serde::de::Error::custom)?;
             indexes.count(record, &liveness, true);
         }
-        Ok(Self { records, liveness, missing, indexes, freed: Vec::new() })
+        Ok(Self { records, liveness, missing, unsettled, indexes, ..Self::default() })
     }
 }
 
@@ -150,7 +161,8 @@ impl SeriesTable {
     /// A copy that shares the records and has no indexes: good only for a snapshot.
     pub fn frozen(&self) -> Self {
         let (records, liveness) = (self.records.clone(), self.liveness.clone());
-        Self { records, liveness, missing: self.missing.clone(), ..Self::default() }
+        let (missing, unsettled) = (self.missing.clone(), self.unsettled.clone());
+        Self { records, liveness, missing, unsettled, ..Self::default() }
     }
 
     pub fn extent_count(&self) -> u64 {
@@ -269,7 +281,7 @@ impl SeriesTable {
     }
 
     /// Notes that bytes within this `span` of `array` are now mapped to a series. If no others of it
-    /// are, gives the memory to charge for it.
+    /// are, gives the memory to charge for it. Each clone is charged by itself, and all other arrays once.
     pub fn refer(
         &mut self,
         reference: &Reference,
@@ -280,13 +292,19 @@ impl SeriesTable {
         let id = reference.series;
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let (record, health) = (Arc::make_mut(record), &mut self.indexes.health);
-        let charge = if record.live_bytes == 0 { charge_for_series(&record.series) } else { 0 };
+        let is_first_original = record.original_bytes() == 0;
+        let charge = match record.sharing.as_mut().and_then(|it| it.refer(array, reference.len)) {
+            Some(0) => charge_for_clone(&record.series),
+            None if is_first_original => charge_for_series(&record.series),
+            _ => 0,
+        };
+        self.unsettled.extend(record.sharing.as_ref().map(|_| id));
         // A batch refers to a series long after it was listed, and may have lost some of it meanwhile.
         let is_damaged = health.damaged.contains(&id);
         if is_damaged {
             health.count_uses(id, &record.uses, false);
         }
-        match record.uses.iter_mut().find(|(user, _)| *user == array) {
+        match record.uses.iter_mut().rfind(|(user, _)| *user == array) {
             Some((_, used)) => *used = hull(used, span),
             None => record.uses.push((array, span.clone())),
         }
@@ -302,33 +320,113 @@ impl SeriesTable {
         charge
     }
 
-    /// Whether one more array may refer to a series. Forgets those that no longer `exist`, if need be.
-    pub fn make_shareable(&mut self, id: SeriesId, exists: impl Fn(ArrayId) -> bool) -> bool {
-        let has_room = |table: &Self| table.get(id).is_none_or(|it| it.uses.len() < MAX_USES);
-        if !has_room(self) && self.get(id).is_some_and(|it| !it.uses.iter().all(|it| exists(it.0)))
+    /// Forgets the arrays that no longer `exist`, if a series lists many.
+    pub fn forget_gone_uses(&mut self, id: SeriesId, exists: impl Fn(ArrayId) -> bool) {
+        let lists_many = |it: &&Record| it.uses.len() >= MANY_USES + it.clone_count();
+        if self.get(id).filter(lists_many).is_some_and(|it| !it.uses.iter().all(|it| exists(it.0)))
         {
             self.change(id, |record| record.uses.retain(|&(array, _)| exists(array)));
         }
-        has_room(self)
     }
 
-    /// Notes that only older versions map some bytes. If they were the last of their series, gives
-    /// the memory that was charged for it.
-    pub fn retire(&mut self, id: SeriesId, len: u64, now: Version) -> u64 {
+    /// Makes `array` a clone as far as a series goes, unless the series was written for it. It must
+    /// [refer](Self::refer) to the series in the same command.
+    pub fn share(&mut self, id: SeriesId, array: ArrayId, origin: Origin, now: Version) {
+        let Some((_, record)) = self.records.get_mut(id) else { return };
+        if !record.is_original(array) {
+            let record = Arc::make_mut(record);
+            let sharing = record.sharing.get_or_insert_with(|| Sharing::new(record.owner).into());
+            self.indexes.memory_bytes += u64::from(sharing.add(array, origin, now)) * CLONE_BYTES;
+            self.unsettled.insert(id);
+        }
+    }
+
+    pub fn has_unsettled(&self) -> bool {
+        !self.unsettled.is_empty()
+    }
+
+    /// Works out what the clones of these series pay. Goes on with others for a bounded time, so that a
+    /// write does not take longer for the number of its array's clones.
+    pub fn settle(
+        &mut self,
+        first: impl IntoIterator<Item = SeriesId>,
+        owner_of: impl Fn(ArrayId) -> u32,
+    ) {
+        first.into_iter().for_each(|id| _ = self.settle_one(id, &owner_of));
+        let budget = StepBudget::of_steps(SETTLING_STEPS);
+        while let Some(&id) = self.unsettled.get_min().filter(|_| !budget.is_spent()) {
+            budget.try_spend(self.settle_one(id, &owner_of));
+        }
+    }
+
+    /// Says how many steps it took.
+    fn settle_one(&mut self, id: SeriesId, owner_of: impl Fn(ArrayId) -> u32) -> u64 {
+        self.unsettled.remove(&id);
+        let Some((_, record)) = self.records.get_mut(id) else { return 1 };
+        let (record, indexes) = (Arc::make_mut(record), &mut self.indexes);
+        let (steps, unclaimed_bytes) = (record.steps_to_settle(), record.unclaimed_bytes());
+        let is_claimed = record.original_bytes() > 0;
+        let Some(sharing) = &mut record.sharing else { return 1 };
+        let unused = sharing.take_unused();
+        indexes.memory_bytes -= unused.len() as u64 * CLONE_BYTES;
+        let gone = record.uses.extract_if(.., |it| unused.binary_search(&it.0).is_ok());
+        let gone = Vec::from_iter(gone);
+        if !gone.is_empty() && indexes.health.damaged.contains(&id) {
+            indexes.health.count_uses(id, &gone, false);
+        }
+        if !id.is_external() {
+            let report = |array, change| *self.free_changes.entry(array).or_default() += change;
+            sharing.settle(unclaimed_bytes, &owner_of, report);
+        }
+        // A clone may be what keeps dead bytes from compaction, so its owner pays for them. The index
+        // of files is no more costly for it.
+        let keeper = sharing.clones().iter().min_by_key(|it| it.born);
+        let keeper = keeper.filter(|_| !(id.is_external() && is_claimed));
+        let owner = keeper.map_or(sharing.writer, |it| owner_of(it.array));
+        if sharing.clones().is_empty() {
+            record.sharing = None;
+        }
+        if owner != record.owner {
+            indexes.count_dead(record, false);
+            record.owner = owner;
+            indexes.count_dead(record, true);
+        }
+        steps
+    }
+
+    pub fn take_free_changes(&mut self) -> BTreeMap<ArrayId, i64> {
+        std::mem::take(&mut self.free_changes)
+    }
+
+    /// Notes that only older versions of `array` map some bytes. If they were the last for which the
+    /// memory of their series was charged, gives that.
+    pub fn retire(&mut self, id: SeriesId, array: ArrayId, len: u64, now: Version) -> u64 {
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
         self.indexes.count_dead(record, false);
         (record.live_bytes, record.touched) = (record.live_bytes - len, now);
         self.indexes.count_dead(record, true);
-        if record.live_bytes == 0 { charge_for_series(&record.series) } else { 0 }
+        self.unsettled.extend(record.sharing.as_ref().map(|_| id));
+        match record.sharing.as_mut().and_then(|it| it.retire(array, len)) {
+            Some((left_bytes, free_bytes)) => {
+                *self.free_changes.entry(array).or_default() -= free_bytes as i64;
+                if left_bytes == 0 { charge_for_clone(&record.series) } else { 0 }
+            }
+            None if record.original_bytes() == 0 => charge_for_series(&record.series),
+            None => 0,
+        }
     }
 
     /// Notes that no version maps some retired bytes any more, and frees the extents of which they
     /// were the last. Says how many steps that took.
-    pub fn release(&mut self, reference: &Reference, now: Version) -> u64 {
+    pub fn release(&mut self, reference: &Reference, array: ArrayId, now: Version) -> u64 {
         let id = reference.series;
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
+        if let Some(sharing) = &mut record.sharing {
+            sharing.release(array, reference.len);
+            self.unsettled.insert(id);
+        }
         self.indexes.count_dead(record, false);
         let steps = steps_to_scan(record.kept.add(&record.series, reference, -1));
         self.indexes.count_dead(record, true);

@@ -9,6 +9,8 @@ use saltpan_proto::{ArrayId, Error, Extent, ExtentRef, Result, Series, Version};
 use serde::{Deserialize, Serialize};
 
 use super::refcounts::Refcounts;
+use super::sharing::{Origin, Sharing};
+use crate::budget::SERIES_STEPS;
 
 /// Fewer dead bytes than this are not worth rewriting an extent for.
 const MIN_WASTE_BYTES: u64 = 64 << 10;
@@ -35,9 +37,9 @@ pub(crate) struct Record {
     pub series: Arc<Series>,
     /// Only scratch arrays use it.
     pub scratch: bool,
-    /// Of the array that it was written for.
+    /// Who pays for its dead bytes: the owner of the array that it was written for, or of a clone.
     pub owner: u32,
-    /// For each array that it was written for, a span that holds all the bytes mapped to it.
+    /// For each array that it was written for, and each clone, a span that holds all the bytes mapped to it.
     pub uses: Vec<(ArrayId, Range<u64>)>,
     pub born: Version,
     /// When bytes of it were last overwritten.
@@ -53,6 +55,9 @@ pub(crate) struct Record {
     /// The size of the extents that have not been freed, and of all their shards.
     pub plain_bytes: u64,
     pub flash_bytes: u64,
+    /// Present while clones map it.
+    #[serde(default)]
+    pub sharing: Option<Box<Sharing>>,
 }
 
 impl Record {
@@ -70,9 +75,55 @@ impl Record {
             wasteful: BTreeMap::new(),
             plain_bytes: 0,
             flash_bytes: 0,
+            sharing: None,
         };
         record.measure();
         record
+    }
+
+    pub fn clone_count(&self) -> usize {
+        self.sharing.as_ref().map_or(0, |it| it.clones().len())
+    }
+
+    /// Whether it was written for this array.
+    pub(super) fn is_original(&self, array: ArrayId) -> bool {
+        self.sharing.as_ref().is_none_or(|it| it.get(array).is_none())
+            && self.uses.iter().any(|it| it.0 == array)
+    }
+
+    /// How many of its bytes the newest versions of such arrays map.
+    pub(super) fn original_bytes(&self) -> u64 {
+        self.live_bytes - self.sharing.as_ref().map_or(0, |it| it.live_bytes())
+    }
+
+    /// How many others are still on flash.
+    pub(super) fn unclaimed_bytes(&self) -> u64 {
+        self.plain_bytes.saturating_sub(self.original_bytes())
+    }
+
+    pub fn steps_to_settle(&self) -> u64 {
+        SERIES_STEPS / 2 + self.uses.len() as u64
+    }
+
+    /// What a clone's owner would pay besides, if the clone mapped `len` more bytes.
+    pub fn cost_of_clone(
+        &self,
+        (array, origin): (ArrayId, Origin),
+        len: u64,
+        owner_of: impl Fn(ArrayId) -> u32,
+    ) -> u64 {
+        if self.series.id.is_external() {
+            return 0;
+        } else if self.is_original(array) {
+            return len;
+        }
+        let mut sharing = self.sharing.as_deref().cloned().unwrap_or_default();
+        let mut freed_bytes = 0;
+        sharing.settle(self.unclaimed_bytes(), &owner_of, |_, _| ());
+        sharing.add(array, origin, Version(u64::MAX));
+        sharing.refer(array, len);
+        sharing.settle(self.unclaimed_bytes(), &owner_of, |_, change| freed_bytes += change);
+        len.saturating_add_signed(-freed_bytes)
     }
 
     pub(super) fn measure(&mut self) {

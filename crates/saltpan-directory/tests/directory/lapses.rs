@@ -473,6 +473,7 @@ fn nothing_is_given_up_for_a_restore_while_it_is_over_its_quota() {
         let snapshot = CatalogChange::CreateSnapshot { name: "s".into(), prefix: "a".into() };
         pool.catalog(1, snapshot).unwrap();
         let (version, name) = (pool.version(), String::from(".staging/r/0"));
+        pool.write(source, 0..8000);
         let stage = pool.create_group(".staging/r");
         pool.lock(0, &[lock_of(stage)]);
         pool.create(spec(&name, &[8000]));

@@ -3,6 +3,7 @@
 mod anything;
 mod batches;
 mod catalog;
+mod clones;
 mod commits;
 mod costs;
 mod doubts;

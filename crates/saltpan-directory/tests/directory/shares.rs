@@ -95,7 +95,7 @@ fn an_old_version_is_charged_to_whoever_keeps_it_and_not_to_its_owner() {
 }
 
 #[test]
-fn a_byte_that_keeps_a_whole_extent_costs_that_extent_and_only_its_owner_can_share_it() {
+fn a_byte_that_keeps_a_whole_extent_costs_that_extent() {
     let mut pool = Pool::new(3);
     let source = public(&mut pool, MIB);
     pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(MIB + MIB / 2) }).unwrap();
@@ -106,7 +106,6 @@ fn a_byte_that_keeps_a_whole_extent_costs_that_extent_and_only_its_owner_can_sha
             .unwrap();
         pool.catalog(uid, CatalogChange::Reflink { source, version, name, bytes: 0..1 })
     };
-    assert!(matches!(link(7), Err(Error { kind: ErrorKind::PermissionDenied, .. })));
     link(1).unwrap();
     pool.catalog(1, snapshot("kept", "1")).unwrap();
     for name in ["1", "public"] {
@@ -393,7 +392,7 @@ fn an_old_version_that_overfills_the_flash_stops_no_user_who_holds_little() {
     assert_eq!(pool.status().users[&1].at_limit, [Limit::Flash]);
 }
 
-/// User 1 has a quota of 1,200 bytes, and a snapshot of the 800 in "x".
+/// User 1 has a quota of 1,200 bytes, and a snapshot of the 800 in "x", which have been overwritten since.
 struct Restorer {
     pool: Pool,
     source: ArrayId,
@@ -408,7 +407,9 @@ impl Restorer {
         pool.write(source, 0..800);
         [".staging/r", ".staging/other"].into_iter().for_each(|name| _ = pool.create_group(name));
         pool.catalog(1, snapshot("s", "x")).expect("it fits");
-        Self { version: pool.version(), pool, source }
+        let version = pool.version();
+        pool.write(source, 0..800);
+        Self { version, pool, source }
     }
 
     fn reflink(&self, name: &str) -> CatalogChange {
@@ -435,11 +436,16 @@ fn is_over_quota<T>(result: Result<T>) -> bool {
 #[test]
 fn a_restore_that_is_over_a_quota_holds_nothing_new_and_must_replace_as_much() {
     let mut it = Restorer::new();
+    it.pool.catalog(0, snapshot("later", "x")).unwrap();
+    let (first, later) = (it.version, it.pool.version());
+    it.pool.write(it.source, 0..800);
     it.pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(1000) }).unwrap();
     assert!(is_over_quota(it.share("visible")));
     let hidden = it.share(".staging/r/0").unwrap();
     it.pool.restore();
+    it.version = later;
     assert!(is_over_quota(it.share(".staging/r/1")), "no rename could make room for both");
+    it.version = first;
     let txn = it.pool.lock(0, &[update(hidden, 0..800)]);
     let extent = it.pool.extent(txn, 800, 1, &[0, 1, 2]);
     let overwrite = Command::Commit(it.pool.record(txn, hidden, 0, &extent));
@@ -456,14 +462,10 @@ fn a_deleted_array_is_restored_once_for_what_its_snapshot_pays() {
     let mut it = Restorer::new();
     it.pool.catalog(1, CatalogChange::Delete { name: "x".into() }).unwrap();
     it.pool.collect(&[]);
-    for name in [".staging/r/0", ".staging/r/1", ".staging/r/2"] {
+    for name in [".staging/r/0", ".staging/r/1"] {
         it.share(name).unwrap();
     }
-    assert!(is_over_quota(it.rename(&[(".staging/r/0", "x")], &[".staging/r/1"])));
-    it.pool.catalog(1, CatalogChange::Delete { name: ".staging/r/2".into() }).unwrap();
-    assert!(is_over_quota(it.rename(&[(".staging/r/0", "x"), (".staging/r/1", "y")], &[])));
-    it.pool.catalog(1, CatalogChange::Delete { name: ".staging/r/1".into() }).unwrap();
-    it.rename(&[(".staging/r/0", "x")], &[]).unwrap();
+    it.rename(&[(".staging/r/0", "x"), (".staging/r/1", "twin")], &[]).expect("they cost it once");
     it.share(".staging/r/0").unwrap();
     assert!(is_over_quota(it.rename(&[(".staging/r/0", "y")], &[])));
 }

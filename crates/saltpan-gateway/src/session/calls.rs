@@ -224,6 +224,9 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Accesses { arrays, version, is_kept } => {
             engine.accesses(arrays, version, is_kept).await.map(Reply::Accesses)
         }
+        Call::Shared { arrays, bytes } => {
+            engine.is_shared(user, arrays, bytes).await.map(Reply::Shared)
+        }
         Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
         Call::Givers => engine.givers(user.uid).await.map(Reply::Givers),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),

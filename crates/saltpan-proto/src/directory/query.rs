@@ -90,6 +90,9 @@ pub enum Query {
     Givers { uid: u32 },
     /// The directory's version. Asked for the newest, it is Raft's read index.
     Version,
+    /// Whether two arrays, each at a version that is kept, map these bytes to the same places, so that they
+    /// are equal. It says no if the user may not read both, or if it would take long to tell.
+    Shared { user: User, arrays: [(ArrayId, Version); 2], bytes: Range<u64> },
 }
 
 /// The answer to a [`Query`].
@@ -135,6 +138,7 @@ pub enum Answer {
     Accepted,
     Givers(Vec<(u32, Version)>),
     Version(Version),
+    Shared(bool),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

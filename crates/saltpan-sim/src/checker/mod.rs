@@ -12,6 +12,9 @@ pub fn check(history: &History) -> Result<(), Violation> {
     if let Some(exposed) = history.exposed.first() {
         return Promise::Saved.broken(format!("{exposed}, which would not survive two losses"));
     }
+    if let Some(wrong) = history.wrong_clones.first() {
+        return Promise::Visible.broken(wrong.clone());
+    }
     order::check_outcomes(history)?;
     order::check_real_time(history)?;
     contents::check(history)?;

@@ -1,0 +1,1 @@
+"""Clones: what they share, who may make them, and who pays."""
