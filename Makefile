@@ -123,7 +123,7 @@ test-mpi: packages install
 
 # Shows that the history checker catches bugs that are planted in real nodes. The queue has them too.
 test-planted: install build-planted
-	$(PLANTED) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/faults/test_history.py
+	$(PLANTED) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/faults/test_history.py tests/faults/test_record_archives.py
 
 build-planted:
 	$(APART) cargo build --quiet --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted

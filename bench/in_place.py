@@ -1,18 +1,22 @@
 """Files read in place: how fast they are indexed, and k-means beside xarray with Dask.
 
     python bench/in_place.py index --dir /scratch --files 10000
-    python bench/in_place.py kmeans --dir /scratch --gib 4 --sweeps 30
+    python bench/in_place.py kmeans --dir /scratch --gib 4 --sweeps 30 [--ways in-place node-lost imported dask]
 
 Each step prints its wall time, and the processor time of all its processes, the nodes included.
+"node-lost" reads in place, and loses a node with its flash and its ranks after a third of the sweeps.
+Those ranks start again on other nodes. With `--flash 170MiB` the files are three times the flash.
 Every way of running k-means must end with the same centres.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import multiprocessing
 import os
 import resource
+import signal
 import subprocess
 import sys
 import tempfile
@@ -84,6 +88,7 @@ class Pool:
         self.run("up", "--nodes", NODES, "--archive", f"files=file://{files}", *size)
         self.pids = [node["pid"] for node in self.status()["nodes"]]
         self.ranks: list[subprocess.Popen[str]] = []
+        self.lost_cpu_s = 0.0
 
     def run(self, *args: object) -> str:
         return subprocess.check_output([*self.command, *map(str, args)], text=True)
@@ -99,13 +104,22 @@ class Pool:
         print(f"{label:10} {name:12} {wall_s:7.1f} s {cpu_s:7.1f} s of processor", flush=True)
 
     def kmeans(self, name: str, count: int) -> list[float]:
-        for number in range(RANKS):
+        def start(number: int, node: int) -> subprocess.Popen[str]:
             program = [sys.executable, __file__, "rank", f"{name}/temp", number, count]
-            command = [*self.command, *map(str, ["exec", "--node", number % NODES, "--", *program])]
+            command = [*self.command, *map(str, ["exec", "--node", node, "--", *program])]
             pipes: dict[str, Any] = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-            self.ranks.append(subprocess.Popen(command, text=True, bufsize=1, **pipes))
+            return subprocess.Popen(command, text=True, bufsize=1, **pipes)
+
+        self.ranks, numbers = [start(it, it % NODES) for it in range(RANKS)], itertools.count()
 
         def sweep(centres: NDArray[np.float32]) -> Any:
+            if name == "node-lost" and next(numbers) == count // 3:
+                self.lost_cpu_s += _cpu_s_of([pid := self.pids.pop()])
+                os.kill(pid, signal.SIGKILL)
+                for node, number in enumerate(range(NODES - 1, RANKS, NODES)):
+                    self.ranks[number].kill()
+                    self.ranks[number].wait()
+                    self.ranks[number] = start(number, node)
             for each in self.ranks:
                 print(json.dumps(centres.tolist()), file=each.stdin)
             return np.sum([json.loads(next(it.stdout or sys.stdin)) for it in self.ranks], axis=0)
@@ -118,9 +132,14 @@ class Pool:
     def _cpu_s(self) -> float:
         own = map(resource.getrusage, (resource.RUSAGE_SELF, resource.RUSAGE_CHILDREN))
         others = [*self.ranks, *multiprocessing.active_children()]
-        stats = (Path(f"/proc/{pid}/stat") for pid in (*self.pids, *(it.pid for it in others)))
-        ticks = sum(int(n) for it in stats for n in it.read_text().rsplit(")")[-1].split()[11:13])
-        return sum(it.ru_utime + it.ru_stime for it in own) + ticks / os.sysconf("SC_CLK_TCK")
+        running_s = _cpu_s_of([*self.pids, *(it.pid for it in others)])
+        return sum(it.ru_utime + it.ru_stime for it in own) + running_s + self.lost_cpu_s
+
+
+def _cpu_s_of(pids: list[Any]) -> float:
+    stats = (Path(f"/proc/{pid}/stat").read_text() for pid in pids)
+    ticks = sum(int(n) for it in stats for n in it.rsplit(")")[-1].split()[11:13])
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 def with_dask(pool: Pool, files: Path, count: int) -> list[float]:
@@ -168,9 +187,12 @@ def main() -> None:
                     answers.append(with_dask(pool, files, args.sweeps))
                     continue
                 with pool.clock(way, "import"):
-                    flags = ["--along", "time", *["--in-place"] * (way == "in-place")]
+                    flags = ["--along", "time", *["--in-place"] * (way != "imported")]
                     pool.run("import", files / "*.nc", way, *flags)
                 answers.append([] if is_index else pool.kmeans(way, args.sweeps))
+                if way == "node-lost":
+                    pool.run("up")
+                    pool.pids = [node["pid"] for node in pool.status()["nodes"]]
                 status = pool.status()
                 chunks = sum(node.get("archive_chunks_read", 0) for node in status["nodes"])
                 print(f"{chunks} of {count * steps} chunks read;", end=" ")

@@ -96,8 +96,13 @@ class Array(Node[_native.ArrayInfo]):
 
     @property
     def external_bytes(self) -> int:
-        """How many of its written bytes were imported in place, and still rest on their files."""
+        """How many of its written bytes rest on files: imported in place, or archived."""
         return self._describe().external_bytes
+
+    @property
+    def archived_bytes(self) -> int:
+        """How many of its external bytes `saltpan archive` has moved out of the pool."""
+        return self._describe().archived_bytes
 
     @property
     def shared_bytes(self) -> int:

@@ -142,13 +142,18 @@ def _parser() -> argparse.ArgumentParser:
         default=os.environ.get("SLURM_PROCID", "0") != "0",
         help="only copy files for the same command elsewhere; under srun, all tasks but the first",
     )
-    fetch = commands.add_parser("stage", description="Fetch what was imported in place, now.")
+    fetch = commands.add_parser("stage", description="Fetch what is in place or archived, now.")
     fetch.add_argument("name", metavar="NAME", help="an array, or the arrays under this name")
     fetch.add_argument(
         "--keep",
         action="store_true",
         help="make the bytes the pool's own, so that the files can go",
     )
+    cold = commands.add_parser(
+        "archive", description="Write arrays to an archive as Zarr, check that, and free the flash."
+    )
+    cold.add_argument("name", metavar="NAME", help="an array, or the arrays under this name")
+    cold.add_argument("--to", metavar="ARCHIVE", required=True, help="as the operator has named it")
     save = commands.add_parser("export", description="Write the arrays under NAME, at one version.")
     save.add_argument("name", metavar="NAME", help="the array NAME/variable becomes a variable")
     save.add_argument(
@@ -241,9 +246,9 @@ def _parser() -> argparse.ArgumentParser:
     )
     for command in commands.choices.values():
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
-    for command in (load, fetch, restore):
+    for command in (load, fetch, cold, restore):
         command.add_argument("--jobs", type=int, default=4, help="how many parts to copy at once")
-    for command in (load, fetch, save):
+    for command in (load, fetch, cold, save):
         command.add_argument(
             "--progress",
             action=argparse.BooleanOptionalAction,
@@ -423,6 +428,16 @@ def _stage(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     return f"{'kept' if args.keep else 'staged'} {format_bytes(found.staged_bytes)}"
 
 
+def _archive(pool: saltpan.Pool, args: argparse.Namespace) -> str:
+    from saltpan import transfer
+
+    done = transfer.archive(pool, args.name, to=args.to, jobs=args.jobs, progress=args.progress)
+    if done.left_bytes:
+        problem = f"{format_bytes(done.left_bytes)} were written meanwhile, and stay on flash"
+        warnings.warn(problem, stacklevel=1)
+    return f"archived {format_bytes(done.archived_bytes)} to {done.url}"
+
+
 def _export(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
@@ -492,7 +507,7 @@ def _run(args: argparse.Namespace) -> str:
     attached = os.environ.get("SALTPAN_POOL")
     elsewhere = args.pool and not (attached and os.path.abspath(args.pool) == attached)
     pool, started = saltpan.connect(args.pool if elsewhere else None), time.monotonic()
-    runners = (_import, _stage, _export, _truncate, _cp, _diff, _backup, _restore, _purge)
+    runners = (_import, _stage, _archive, _export, _truncate, _cp, _diff, _backup, _restore, _purge)
     commands = {each.__name__[1:]: each for each in runners}
     return f"{commands[args.command](pool, args)} in {time.monotonic() - started:.1f} s"
 

@@ -240,7 +240,7 @@ def test_xarray_decodes_it_as_it_does_the_files(stand_ins, pool, folder):
     opened = xr.open_dataset("d", engine="saltpan", pool=pool, decode_times=False, chunks={})
     xr.testing.assert_allclose(opened.temp.compute(), run.temp)
     assert "in place" in stand_ins.command("ls", "d").stdout
-    assert "READS FILES IN PLACE" in stand_ins.command("status").stdout
+    assert "IN PLACE OR ARCHIVED" in stand_ins.command("status").stdout
 
 
 def test_an_append_stays_in_place(pool, folder):

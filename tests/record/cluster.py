@@ -71,6 +71,9 @@ class Cluster:
             settings |= {"flash_cache": args.flash_cache if n % 2 else "0B"}
             settings |= {"metrics": "0.0.0.0:9461"} if self.has_net else {}
             text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
+            for name in ("cold", "flaky"):
+                Path(dir, name).mkdir(exist_ok=True)
+                text += f'archives.{name}.url = "file://{dir}/{name}"\n'
             Path(dir, "conf", f"node-{n}.toml").write_text(text + "\n".join(more_settings))
             self.delay_disk(n, 0)
         spoiler = Path(__file__).parents[1] / "history" / "spoiler.c"

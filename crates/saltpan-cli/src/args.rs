@@ -138,8 +138,10 @@ pub enum Command {
     Serve(ServeArgs),
     /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
     Import(Delegated),
-    /// Fetch what was imported in place, or make it the pool's own: stage NAME [--keep]
+    /// Fetch what is in place or archived, or make it the pool's own: stage NAME [--keep]
     Stage(Delegated),
+    /// Move cold arrays to an archive as Zarr, and free their flash: archive NAME --to ARCHIVE
+    Archive(Delegated),
     /// Write a netCDF file or Zarr store: export NAME FILE
     Export(Delegated),
     /// Shorten an array or a dataset: truncate NAME LENGTH [--along DIM]

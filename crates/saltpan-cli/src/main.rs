@@ -93,6 +93,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
             _ => delegate::to_bench(&[], &rest.args),
         },
         Command::Import(rest) => delegate::to_python(&target, "import", &rest.args),
+        Command::Archive(rest) => delegate::to_python(&target, "archive", &rest.args),
         Command::Stage(rest) => delegate::to_python(&target, "stage", &rest.args),
         Command::Export(rest) => delegate::to_python(&target, "export", &rest.args),
         Command::Truncate(rest) => delegate::to_python(&target, "truncate", &rest.args),

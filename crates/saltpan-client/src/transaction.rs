@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, Weak};
 use std::time::{Duration, Instant};
 
 use rangemap::RangeSet;
+use saltpan_proto::archiving;
 use saltpan_proto::external::{ChunkTable, Sample, Staged};
 use saltpan_proto::local::{BlockGrid, Call, ReadRange, Reply, ToNode};
 
@@ -272,6 +273,17 @@ impl Transaction {
             }
             Ok(all)
         })
+    }
+
+    /// Takes a step in sending its arrays to an archive.
+    #[doc(hidden)]
+    pub fn archive(&self, step: archiving::Step) -> Result<archiving::Progress> {
+        let open = self.open()?;
+        let call = Call::Archive { txn: open.remote.handle, step };
+        match open.remote.link.call(call, WaitLimit::interruptible(None))? {
+            Reply::Archiving(progress) => Ok(progress),
+            other => Err(unexpected(&other)),
+        }
     }
 
     /// Says that the next copies into a range are `len` bytes like the `sample`, which is 32 frames of

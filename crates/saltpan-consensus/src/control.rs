@@ -11,7 +11,7 @@ use saltpan_proto::directory::{
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
-use saltpan_proto::{Error, Incarnation, NodeId, Result, Version};
+use saltpan_proto::{Error, Incarnation, NodeId, PoolId, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -103,6 +103,11 @@ impl Control {
     /// Where the node's part in the directory runs, apart from the threads that move data.
     pub fn host(&self) -> &Host {
         &self.shared.host
+    }
+
+    /// The pool that this node belongs to.
+    pub fn pool(&self) -> PoolId {
+        self.shared.config.pool
     }
 
     /// Puts no more questions to these nodes, unless one leads.

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::external::StagingHandler;
+use crate::maintenance::collect_stores::collect_for_ever;
 use crate::maintenance::{drain_room, flatten};
 use crate::membership::{Issued, Job, dial_back, keep_lease, links, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
@@ -300,7 +301,8 @@ impl Engine {
 
     /// Sets the archives whose files external extents point at.
     pub fn read_from(&self, archives: Arc<dyn Archives>) {
-        self.0.external.archives.get_or_init(|| archives);
+        let names = self.0.external.archives.get_or_init(|| archives).names();
+        names.into_iter().for_each(|it| self.0.host.spawn(collect_for_ever(self.0.clone(), it)));
     }
 
     /// Sets where this node's status gets its programs from.

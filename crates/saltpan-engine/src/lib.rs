@@ -4,7 +4,7 @@
 //! - `membership`: this node's lease, and its picture of the others.
 //! - `shards`: putting an extent's bytes on other nodes, getting them back, and holding theirs.
 //! - `transaction`: begin, read, write and commit.
-//! - `external`: reading bytes that stay in the files of an archive.
+//! - `external`: bytes that lie in the files of an archive.
 //! - `maintenance`: collection, scrubbing, repair and compaction.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -37,6 +37,6 @@ pub use saltpan_consensus::on_behalf_of;
 pub use shards::{Encoded, Sources, Urgency};
 pub use transaction::attempts::AttemptMember;
 pub use transaction::{
-    BeginRequest, CachedBlocks, Fetched, Handover, MemoryWrite, Outline, PinRequest, Plan,
-    Transaction, Unclaimed, UnsavedSteps, WrittenBlock,
+    Archiving, BeginRequest, CachedBlocks, Fetched, Handover, MemoryWrite, Outline, PinRequest,
+    Plan, Transaction, Unclaimed, UnsavedSteps, WrittenBlock,
 };

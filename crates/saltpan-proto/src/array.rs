@@ -278,6 +278,9 @@ pub struct ArrayInfo {
     /// How many of them it shares with an array that pays for them. Not given for a range.
     #[serde(default)]
     pub shared_bytes: u64,
+    /// How many of its external bytes the pool has archived. Not given for a range.
+    #[serde(default)]
+    pub archived_bytes: u64,
 }
 
 /// A named version of every array and group under a prefix, kept until it is deleted.

@@ -9,7 +9,7 @@ use std::ops::{Add, Range};
 use serde::{Deserialize, Serialize};
 
 use crate::array::MAX_AXES;
-use crate::{Error, PoolId, Reason, Result};
+use crate::{Error, NodeId, PoolId, Reason, Result};
 
 /// The most bytes that one table stands for.
 pub const MAX_TABLE_SPAN_BYTES: u64 = 1 << 31;
@@ -225,6 +225,13 @@ impl SourceFault {
             "{file:?} does not have the bytes that the pool archived; restore it from a backup of \
              the archive"
         ))
+    }
+
+    /// The same fault, saying where it was met.
+    pub fn on_node(mut self, node: NodeId) -> Self {
+        let (Self::Changed(why) | Self::Lost(why) | Self::Unavailable(why)) = &mut self;
+        why.insert_str(0, &format!("on node {node}, "));
+        self
     }
 
     /// The error for a reader of these `bytes` of an array.

@@ -65,7 +65,8 @@ impl SeriesId {
     /// The length of [`ZEROS`](Self::ZEROS), and of [`FILL`](Self::FILL).
     pub const ZEROS_BYTES: u64 = 1 << 31;
 
-    /// The last 40 bits of the id of an external series. Its first 56 are random.
+    /// The last 40 bits of the id of an external series. Its first bit says whether it is archived, and the
+    /// other 55 are random.
     const EXTERNAL_MARK: (u8, u32) = (0xe7, 0xe87e_4a41);
 
     /// Whether its extents are [external](crate::external). The id says so because that is all that
@@ -74,10 +75,23 @@ impl SeriesId {
         (self.0[1] as u8, self.0[2]) == Self::EXTERNAL_MARK
     }
 
-    /// The id of an external series that starts like this one.
+    /// Whether it is external, and lies in a store that the pool itself has written.
+    pub fn is_archived(self) -> bool {
+        self.is_external() && self.0[0] >> 31 == 1
+    }
+
+    /// The id of an external series of users' files, with the random bits of this one.
     pub fn as_external(self) -> Self {
         let (byte, word) = Self::EXTERNAL_MARK;
-        Self([self.0[0], self.0[1] & !0xff | u32::from(byte), word])
+        Self([self.0[0] & !(1 << 31), self.0[1] & !0xff | u32::from(byte), word])
+    }
+
+    /// The id of the series for one part of a store. It is computed, so that a store's name tells which
+    /// series need it. Stores on disk depend on this function never changing.
+    pub fn of_store(seed: u64, part: u32) -> Self {
+        let bits = mix(mix(0, seed), part.into());
+        let Self([first, second, mark]) = Self([(bits >> 32) as u32, bits as u32, 0]).as_external();
+        Self([first | 1 << 31, second, mark])
     }
 
     /// Whether it has no record and no shards.

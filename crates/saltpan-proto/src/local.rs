@@ -19,6 +19,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::archiving;
 use crate::directory::DrainMode;
 use crate::external::{ChunkTable, Sample, Staged};
 use crate::job::{JobAttempt, JobRecord};
@@ -340,6 +341,8 @@ pub enum Call {
     PinPassing { range: RangeRef, block: u64, need: Need },
     /// See [`Query::Shared`](crate::directory::Query::Shared). Answers `Shared`.
     Shared { arrays: [(ArrayId, Version); 2], bytes: Range<u64> },
+    /// Takes a step in sending a transaction's arrays to an archive. Answers `Archiving`.
+    Archive { txn: Handle, step: archiving::Step },
 }
 
 /// When a program will read a block that it pins.
@@ -485,4 +488,5 @@ pub enum Reply {
         until: u64,
     },
     Shared(bool),
+    Archiving(archiving::Progress),
 }

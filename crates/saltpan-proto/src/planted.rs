@@ -30,6 +30,12 @@ pub enum Bug {
     SharedOutcome,
     /// An extent that has lost holders is committed although it would survive only one more loss.
     CommitTooThin,
+    /// Bytes are remapped to an archive although they have been written since it got them.
+    SwapOverWrites,
+    /// An archived chunk is believed without its checksum.
+    TrustedArchive,
+    /// A store is deleted once its writer has ended, whatever maps it.
+    EarlyStoreDeletion,
 }
 
 #[cfg(feature = "planted")]
@@ -51,6 +57,7 @@ impl Bug {
             EarlyCollection,
             TrustedRecovery,
             CommitTooThin,
+            SwapOverWrites,
         ]
         .into_iter()
         .find(|bug| format!("{bug:?}") == name)

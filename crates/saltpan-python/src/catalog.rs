@@ -21,6 +21,7 @@ pub struct ArrayInfo {
     pub written_bytes: u64,
     pub external_bytes: u64,
     pub shared_bytes: u64,
+    pub archived_bytes: u64,
     pub modified_s: u64,
     pub dims: Option<Vec<String>>,
     pub storage: String,
@@ -38,6 +39,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             position,
             external_bytes,
             shared_bytes,
+            archived_bytes,
         } = info;
         Self {
             id: id.0,
@@ -54,6 +56,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             written_bytes,
             external_bytes,
             shared_bytes,
+            archived_bytes,
             modified_s,
             dims: spec.dims,
             storage: spec.storage,

@@ -170,6 +170,12 @@ impl Transaction {
         Ok((staged.external_bytes, staged.staged_bytes))
     }
 
+    /// `step` is an `archiving::Step` in JSON, and so is the `Progress` that it gives.
+    fn archive(&self, py: Python<'_>, step: &str) -> PyResult<String> {
+        let step = serde_json::from_str(step).map_err(bad_value)?;
+        serde_json::to_string(&waiting(py, || self.inner.archive(step))?).map_err(bad_value)
+    }
+
     fn foresee(&self, py: Python<'_>, range: usize, len: u64, sample: &[u8]) -> PyResult<bool> {
         waiting(py, || self.inner.foresee(range, len, sample))
     }

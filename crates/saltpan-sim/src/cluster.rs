@@ -12,7 +12,7 @@ use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User, VOTERS};
-use saltpan_runtime::fake::{Conditions, FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
+use saltpan_runtime::fake::{Conditions, FakeArchives, FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
 use saltpan_runtime::{Host, Platform};
 use tokio::sync::watch;
 use tracing::{Instrument, Span};
@@ -23,7 +23,11 @@ use crate::scenario::Scenario;
 const POOL: PoolId = PoolId(0x5a17);
 pub const SCRUB_REST: Duration = Duration::from_secs(5);
 /// The nodes' counters that show which of their paths a run took.
-const COUNTERS: [&str; 24] = [
+const COUNTERS: [&str; 28] = [
+    "archive_chunks_read",
+    "archived_bytes",
+    "staged_read_bytes",
+    "stores_deleted",
     "begin_batches_for_followers",
     "begins_shared",
     "hulls_given_up",
@@ -58,6 +62,7 @@ pub struct Cluster {
     pub scenario: Scenario,
     pub network: FakeNetwork,
     pub disks: Vec<FakeDisk>,
+    pub archives: Option<Arc<FakeArchives>>,
     /// The failure domain in which each node starts.
     pub domains: Mutex<Vec<usize>>,
     processes: Mutex<Vec<Option<Process>>>,
@@ -117,6 +122,8 @@ impl Cluster {
             domains: Mutex::new((0..scenario.nodes).map(|it| it % scenario.domains).collect()),
             programs,
             disks,
+            archives: (scenario.has_archives)
+.then(|| FakeArchives::new(world.rng(), &crate::archives::NAMES).into()),
             history: Mutex::new(History { nodes: scenario.nodes, ..History::default() }),
             scenario,
             unscrubbed: Mutex::default(),
@@ -228,6 +235,7 @@ impl Cluster {
             store.clone(),
             saltpan_engine::Config { address, ..self.engine_config(number) },
         );
+        self.archives.iter().for_each(|it| engine.read_from(it.clone()));
         engine.host().spawn(engine.clone().check_links());
         Node { number, host: fake.clone(), engine, control, store }
     }

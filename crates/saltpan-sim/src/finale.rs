@@ -166,7 +166,13 @@ async fn find_leak(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
     if directory.extents + directory.map_entries > 0 || !directory.locks.is_empty() || is_charged {
         return Err(format!("every array is deleted, but the directory has {directory:?}"));
     }
-    match cluster.running().iter().find(|node| node.store.used_bytes() > 0) {
+    crate::archives::find_leak(cluster)?;
+    // Staged chunks are a cache, which nothing deletes while the flash has room.
+    let has_shards = |node: &&Node| match cluster.scenario.has_archives {
+        true => node.store.keys().iter().any(|key| key.name.data > 0),
+        false => node.store.used_bytes() > 0,
+    };
+    match cluster.running().iter().find(has_shards) {
         Some(node) => {
             Err(format!("node {} still has {:?}", node.number, node.store.keys().first()))
         }

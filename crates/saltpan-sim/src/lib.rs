@@ -7,6 +7,7 @@
 //! missing and leaked shards, the `checker` holds the history against the promises.
 
 mod arbiter;
+mod archives;
 mod arrays;
 mod batch;
 mod checker;
@@ -31,7 +32,7 @@ pub use batch::run_all;
 pub use report::{Promise, Report, Summary, Violation};
 pub use run::{run, run_with};
 pub use scenario::{
-    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
+    FIRST_ARCHIVE_SEED, FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
     FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HALO_SEED, FIRST_HISTORY_SEED,
     FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED,
     FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SHARING_SEED,

@@ -15,7 +15,7 @@ use crate::nemesis::{Histories, Nemesis};
 use crate::operator::accept_recoveries;
 use crate::scenario::Scenario;
 use crate::{
-    Promise, Report, Violation, arbiter, checker, finale, health, program, tally, unsaved,
+    Promise, Report, Violation, arbiter, archives, checker, finale, health, program, tally, unsaved,
 };
 
 /// Runs the simulation of one seed. The same seed and code give the same report.
@@ -66,7 +66,10 @@ async fn simulate(
         program::survivors::start(&cluster.0);
         let job = cluster.0.scenario.has_unsaved_steps.then(|| unsaved::Job::start(&cluster.0));
         let job = OptionFuture::from(job).await.transpose()?;
+        let files = cluster.0.scenario.has_archives.then(|| archives::Files::start(&cluster.0));
+        let files = OptionFuture::from(files).await.transpose()?;
         Nemesis::new(&cluster.0, first_images).run().await?;
+        OptionFuture::from(files.map(archives::Files::finish)).await.transpose()?;
         OptionFuture::from(job.map(unsaved::Job::finish)).await.transpose()?;
         finale::run(&cluster.0).await
     };

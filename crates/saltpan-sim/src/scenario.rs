@@ -54,6 +54,8 @@ pub const FIRST_DEAD_DRIVE_SEED: u64 = 11_000_000;
 pub const FIRST_UNSAVED_SEED: u64 = 12_000_000;
 /// A million seeds from this one have programs that clone arrays. On every third, ranks write mosaics too.
 pub const FIRST_SHARING_SEED: u64 = 13_000_000;
+/// A million seeds from this one send their arrays to an archive, and have one that rests on failing files.
+pub const FIRST_ARCHIVE_SEED: u64 = 14_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -116,6 +118,8 @@ pub struct Scenario {
     pub has_unsaved_steps: bool,
     /// Whether programs clone arrays, and write their clones.
     pub clones_arrays: bool,
+    /// Whether arrays are archived while they are written, and one rests on files that change.
+    pub has_archives: bool,
     pub episodes: usize,
     /// Whether it ends by destroying more than the pool can survive.
     pub ends_in_ruin: bool,
@@ -168,17 +172,33 @@ impl Scenario {
                 || seed >= 20 * FIRST_SURVIVOR_SEED,
             has_unsaved_steps,
             clones_arrays,
+            has_archives: seed / 1_000_000 == FIRST_ARCHIVE_SEED / 1_000_000,
             episodes: 2 + rng.index(3),
             ends_in_ruin: rng.percent(10) && !has_unsaved_steps,
         };
         if seed < FIRST_LOCAL_LAYOUT_SEED {
             drawn
+        } else if drawn.has_archives {
+            drawn.with_local_layout(rng).with_archives(rng)
         } else if seed / 1_000_000 == FIRST_DIRECTORY_ONLY_SEED / 1_000_000 {
             drawn.with_local_layout(rng).with_directory_only([1, 3, 5, 5, 6, 7][rng.index(6)])
         } else if seed / 1_000_000 == FIRST_WIDE_SEED / 1_000_000 {
             drawn.with_local_layout(rng).with_wide_stripes(rng)
         } else {
             drawn.with_local_layout(rng)
+        }
+    }
+
+    /// A swap meets tiles, overlays and mosaics, and the directory's rebuilds and resumes.
+    fn with_archives(self, rng: &SeededRng) -> Self {
+        let kind = rng.index(6);
+        Self {
+            has_sweeps: kind != 0,
+            has_ranks: matches!(kind, 1 | 2),
+            has_steps: kind == 2,
+            has_histories: matches!(kind, 3 | 4) && self.nodes >= 5,
+            has_resumes: kind == 4,
+            ..self
         }
     }
 

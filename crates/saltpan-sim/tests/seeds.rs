@@ -5,7 +5,7 @@ use std::sync::{Condvar, Mutex, OnceLock};
 
 use saltpan_proto::planted::Bug;
 use saltpan_sim::{
-    FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
+    FIRST_ARCHIVE_SEED, FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED, FIRST_DIRECTORY_ONLY_SEED,
     FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HALO_SEED, FIRST_HISTORY_SEED,
     FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED, FIRST_RANK_SEED,
     FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SHARING_SEED,
@@ -137,6 +137,27 @@ fn clones_keep_their_bytes_and_outlive_their_sources() {
     for path in ["of clones", "written", "read", "calls failed", "outlived their sources"] {
         let count = counts.get(format!("clones: {path}").as_str());
         assert!(count.is_some_and(|&count| count > 0), "no seed got to {path:?}");
+    }
+}
+
+#[test]
+fn every_promise_holds_for_arrays_that_rest_on_archives() {
+    let summary = run_all((FIRST_ARCHIVE_SEED..).take(24), threads(), run);
+    assert_all_pass(&summary);
+    let counts = summary.counts();
+    for path in [
+        "archivings: failed",
+        "archivings: finished",
+        "archivings: killed while swapping",
+        "archivings: killed while writing",
+        "nodes: archived_bytes",
+        "nodes: staged_read_bytes",
+        "nodes: stores_deleted",
+        "reads of files: changed",
+        "reads of files: gone",
+        "reads of files: values",
+    ] {
+        assert!(counts.get(path).is_some_and(|&count| count > 0), "no seed got to {path:?}");
     }
 }
 
@@ -353,6 +374,7 @@ fn assert_caught(bug: Bug, promise: Promise) {
     let first = match bug {
         Bug::TrustedRecovery => FIRST_LOST_COMMIT_SEED,
         Bug::NoReadIndex | Bug::LateBegin | Bug::SharedLoss | Bug::SharedOutcome => FIRST_HALO_SEED,
+        Bug::SwapOverWrites | Bug::TrustedArchive | Bug::EarlyStoreDeletion => FIRST_ARCHIVE_SEED,
         _ => 0,
     };
     let caught = OnceLock::new();
@@ -421,4 +443,19 @@ fn a_loss_that_fails_a_neighbour_is_caught() {
 #[test]
 fn a_commit_that_decides_a_neighbour_is_caught() {
     assert_caught(Bug::SharedOutcome, Promise::Visible);
+}
+
+#[test]
+fn a_swap_that_undoes_a_write_is_caught() {
+    assert_caught(Bug::SwapOverWrites, Promise::Visible);
+}
+
+#[test]
+fn an_archived_chunk_that_is_believed_without_its_checksum_is_caught() {
+    assert_caught(Bug::TrustedArchive, Promise::Visible);
+}
+
+#[test]
+fn deleting_a_store_that_is_mapped_is_caught() {
+    assert_caught(Bug::EarlyStoreDeletion, Promise::Saved);
 }

@@ -8,11 +8,12 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from pathlib import Path
 
+from saltpan._native import ArrayInfo
 from saltpan.array import Array
 from saltpan.errors import NotFound, PermissionDenied, RangeLost, Unavailable
 from saltpan.housekeeping._npy_files import NoFileError, Stored
 
-# Unwritten and external bytes cost their owner nothing, and cost a backup as much time as any.
+# Bytes that are unwritten, or in place, cost their owner nothing, and a backup as much time as any.
 UNWRITTEN_BYTES = 16 << 30
 _UNWRITTEN_FOR_A_BYTE = 16
 _PAGE_BYTES = 4096
@@ -20,6 +21,11 @@ _CHUNK_BYTES = 1 << 20
 _TRIES = 3
 
 Save = Callable[[Array, Path], Stored]
+
+
+def written_by_owner(info: ArrayInfo) -> int:
+    """The bytes of which only the pool has a copy: on its flash, or in a store of its own."""
+    return info.written_bytes - info.external_bytes + info.archived_bytes
 
 
 def save_all(
@@ -32,7 +38,7 @@ def save_all(
     """
     infos = [each._describe() for each in arrays]
     allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, UNWRITTEN_BYTES))
-    own_bytes = [it.written_bytes - it.external_bytes for it in infos]
+    own_bytes = [written_by_owner(it) for it in infos]
     for info, own in zip(infos, own_bytes, strict=True):
         allowed_bytes[info.owner] += own * _UNWRITTEN_FOR_A_BYTE
     unwritten_bytes = [it.nbytes - own for it, own in zip(arrays, own_bytes, strict=True)]
@@ -43,15 +49,16 @@ def save_all(
         info = infos[number]
         allowed_bytes[info.owner] -= unwritten_bytes[number]
         if allowed_bytes[info.owner] < 0 and info.owner not in needed:
-            how = "rests on files" if info.external_bytes else "hardly written"
+            how = "rests on files" if info.external_bytes > info.archived_bytes else "hardly written"
             left_out[info.name] = f"it is vast, and {how}; back it up by its own name"
         elif info.owner not in needed:
             most_bytes = arrays[number].nbytes if info.written_bytes or any(info.fill) else 0
-            costs[number] = (_PAGE_BYTES + most_bytes) / (own_bytes[number] + 1)
+            costs[number] = (_PAGE_BYTES + most_bytes) / (own_bytes[number] - info.archived_bytes + 1)
         else:
             costs[number] = 0
     # A file's header, a fill value and the zeros between scattered bytes take room on the disk, but
-    # no quota. Those that can take most for a byte come last, and get what the manifest leaves.
+    # no quota, and so do archived bytes. Those that can take most for a byte of quota come last,
+    # and get what the manifest leaves.
     spare = folder / "spare"
     if any(costs.values()):
         _keep_room(spare, manifest_bytes)

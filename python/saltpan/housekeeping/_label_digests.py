@@ -47,7 +47,7 @@ def take(pool: Pool, labels: Iterable[_native.ArrayInfo], version: int) -> dict[
         with contextlib.suppress(Conflict, *_UNREADABLE), pool.snapshot(info.name) as fixed:
             check_only_appended_to(pool, [info], version)
             label = fixed[info.name]
-            own_bytes = label.written_bytes - label.external_bytes
+            own_bytes = _fair_backup.written_by_owner(label._describe())
             free_bytes = _UNWRITTEN_BYTES + _BYTES_FOR_A_WRITTEN_ONE * own_bytes
             cost_bytes = max(label.nbytes - free_bytes, 0)
             if spent_bytes[info.owner] + cost_bytes <= _fair_backup.UNWRITTEN_BYTES:

@@ -17,11 +17,12 @@ from saltpan.transfer._copying import copy_variables
 from saltpan.transfer._editing import Naming
 from saltpan.transfer._joining import Join
 from saltpan.transfer._rules import Rules
+from saltpan.transfer.archiving import Archived, archive
 from saltpan.transfer.export import export_dataset
 from saltpan.transfer.in_place import check_kinds
 from saltpan.transfer.in_place.staging import Staged, stage
 
-__all__ = ["Staged", "export_dataset", "import_dataset", "import_files", "stage"]
+__all__ = ["Archived", "Staged", "archive", "export_dataset", "import_dataset", "import_files", "stage"]
 
 
 def import_dataset(

@@ -75,7 +75,7 @@ fn print_ranges(directory: &DirectoryStatus) -> io::Result<()> {
     print_if_any(&["UNDER-PROTECTED", ">SIZE"], exposed.collect())?;
     let in_place = directory.users.iter().filter(|(_, user)| user.external_bytes > 0);
     let in_place = in_place.map(|(&uid, user)| row(&(user_name(uid), user.external_bytes)));
-    print_if_any(&["READS FILES IN PLACE", ">SIZE"], in_place.collect())?;
+    print_if_any(&["IN PLACE OR ARCHIVED", ">SIZE"], in_place.collect())?;
     let old = directory.old_versions.iter().map(|old| {
         let flash = Size(old.flash_bytes).to_string();
         vec![old.array.clone(), old.version.to_string(), flash, old.held_by.clone()]

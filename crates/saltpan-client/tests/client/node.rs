@@ -392,6 +392,7 @@ fn open(intent: &Intent) -> Opened {
             written_bytes: 0,
             external_bytes: 0,
             shared_bytes: 0,
+            archived_bytes: 0,
             modified_s: 0,
             position: 0,
         },

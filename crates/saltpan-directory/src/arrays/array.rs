@@ -204,7 +204,12 @@ impl Array {
         self.layers().iter().map(|map| map.live.external_bytes()).sum()
     }
 
-    /// The others, which are on flash.
+    /// Those of them that the pool has archived.
+    pub fn archived_bytes(&self) -> u64 {
+        self.layers().iter().map(|map| map.live.archived_bytes()).sum()
+    }
+
+    /// The stored bytes that are on flash.
     pub fn resident_bytes(&self) -> u64 {
         self.stored_bytes().saturating_sub(self.external_bytes())
     }

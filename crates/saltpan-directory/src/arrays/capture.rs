@@ -29,6 +29,8 @@ pub(crate) struct SavedRecord {
     pub stored_bytes: u64,
     #[serde(default)]
     pub external_bytes: u64,
+    #[serde(default)]
+    pub archived_bytes: u64,
 }
 
 impl Capture {
@@ -55,6 +57,7 @@ impl Capture {
             record: record.without_bytes(),
             stored_bytes: record.stored_bytes(),
             external_bytes: record.external_bytes(),
+            archived_bytes: record.archived_bytes(),
         };
         self.saved.insert(record.id, saved.into());
         if record.may_read(&self.user) {

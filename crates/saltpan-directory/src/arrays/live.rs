@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use saltpan_proto::{Grid, Piece, Source, Tile, Version};
+use saltpan_proto::{Grid, Piece, SeriesId, Source, Tile, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::segment::{FRAGMENT_WEIGHT, Segment, WINDOW_BYTES, within};
@@ -76,6 +76,9 @@ pub(crate) struct LiveMap {
     /// Those of `bytes` that are in an archive's files.
     #[serde(default)]
     external_bytes: u64,
+    /// Those of `external_bytes` that the pool has archived.
+    #[serde(default)]
+    archived_bytes: u64,
 }
 
 impl Serialize for LiveMap {
@@ -135,6 +138,10 @@ impl LiveMap {
 
     pub fn external_bytes(&self) -> u64 {
         self.external_bytes
+    }
+
+    pub fn archived_bytes(&self) -> u64 {
+        self.archived_bytes
     }
 
     /// The segments within `bytes`, ascending and clipped. Tiles are not among them.
@@ -278,7 +285,7 @@ impl LiveMap {
     pub fn insert(&mut self, segment: Segment) {
         self.count(
             segment.start,
-            (segment.len, segment.external_len()),
+            (segment.len, Some(segment.series)),
             segment.weight(),
             segment.born,
         );
@@ -296,17 +303,31 @@ impl LiveMap {
 
     /// Puts a tile in the place of those that have its bytes.
     pub(super) fn replace(&mut self, old: &[TileSegment], new: TileSegment) {
-        self.count(new.tile.span.start, (new.len, new.external_len()), new.weight(), new.born);
+        self.count(
+            new.tile.span.start,
+            (new.len, new.tile.source.series()),
+            new.weight(),
+            new.born,
+        );
         for it in old {
             self.tiles.remove(&self.grid, it.key());
-            self.uncount(it.tile.span.start, (it.len, it.external_len()), it.weight());
+            self.uncount(it.tile.span.start, (it.len, it.tile.source.series()), it.weight());
         }
         self.tiles.insert(&self.grid, new);
     }
 
-    fn count(&mut self, start: u64, (len, external_len): (u64, u64), weight: u64, born: Version) {
+    fn count(
+        &mut self,
+        start: u64,
+        (len, series): (u64, Option<SeriesId>),
+        weight: u64,
+        born: Version,
+    ) {
         self.bytes += len;
-        self.external_bytes += external_len;
+        if let Some(series) = series.filter(|it| it.is_external()) {
+            self.external_bytes += len;
+            self.archived_bytes += if series.is_archived() { len } else { 0 };
+        }
         if weight > 0 {
             let number = start / WINDOW_BYTES;
             let window = self.windows.entry(number).or_default();
@@ -434,7 +455,11 @@ impl LiveMap {
         for part in rest {
             self.insert_tile(whole.part(&self.grid, part));
         }
-        self.uncount(whole.tile.span.start, (whole.len, whole.external_len()), whole.weight());
+        self.uncount(
+            whole.tile.span.start,
+            (whole.len, whole.tile.source.series()),
+            whole.weight(),
+        );
         if is_split { whole.part(&self.grid, inside) } else { whole }
     }
 
@@ -456,7 +481,7 @@ impl LiveMap {
             for rest in [0..bytes.start, bytes.end..u64::MAX] {
                 whole.clip(&rest).into_iter().for_each(|rest| self.insert(rest));
             }
-            self.uncount(whole.start, (whole.len, whole.external_len()), whole.weight());
+            self.uncount(whole.start, (whole.len, Some(whole.series)), whole.weight());
         }
         taken
     }
@@ -467,9 +492,7 @@ impl LiveMap {
         let first = first.map(Segment::key).filter(|&first| first <= bytes.end);
         let taken = first.map(|first| self.segments.split_off(first..=bytes.end));
         let taken = taken.unwrap_or_default();
-        taken
-            .iter()
-            .for_each(|it| self.uncount(it.start, (it.len, it.external_len()), it.weight()));
+        taken.iter().for_each(|it| self.uncount(it.start, (it.len, Some(it.series)), it.weight()));
         taken
     }
 
@@ -479,9 +502,12 @@ impl LiveMap {
         (all.segments, all.tiles.all)
     }
 
-    fn uncount(&mut self, start: u64, (len, external_len): (u64, u64), weight: u64) {
+    fn uncount(&mut self, start: u64, (len, series): (u64, Option<SeriesId>), weight: u64) {
         self.bytes -= len;
-        self.external_bytes -= external_len;
+        if let Some(series) = series.filter(|it| it.is_external()) {
+            self.external_bytes -= len;
+            self.archived_bytes -= if series.is_archived() { len } else { 0 };
+        }
         let number = start / WINDOW_BYTES;
         if weight > 0
             && let Some(window) = self.windows.get_mut(&number)

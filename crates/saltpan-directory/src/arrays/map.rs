@@ -307,15 +307,19 @@ impl VersionedMap {
         (len == length(bytes)).then_some(written)
     }
 
+    /// Moves all the bytes of `piece`, whose first and last write lie within `written`.
+    pub fn remap_whole(&mut self, edit: &mut Edit, piece: &Piece, written: Range<Version>) {
+        self.unmap(edit, &self.live.grid().tile_of_run(piece), &StepBudget::unlimited());
+        let written = self.note_merged(written);
+        self.put(edit, piece, written);
+        self.live.compacted(piece.bytes.start);
+    }
+
     /// Moves the bytes of `piece` that are mapped as they were at `read_at`. Tiles
     /// are moved only if nothing at all has changed.
     pub fn remap(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) {
         if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
-            self.unmap(edit, &self.live.grid().tile_of_run(piece), &StepBudget::unlimited());
-            let written = self.note_merged(written);
-            self.put(edit, piece, written);
-            self.live.compacted(piece.bytes.start);
-            return;
+            return self.remap_whole(edit, piece, written);
         }
         let mut runs: Vec<(Range<u64>, Range<Version>)> = Vec::new();
         for segment in self.live.within(piece.bytes.clone()) {

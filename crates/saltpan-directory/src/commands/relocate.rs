@@ -1,14 +1,17 @@
 //! The results of tasks: extents with other holders, and bytes in other series.
 
 use itertools::Itertools;
-use saltpan_proto::directory::Remap;
-use saltpan_proto::{Error, Extent, ExtentId, Incarnation, NodeId, Piece, Result, Series, TxnId};
+use saltpan_proto::directory::{Archival, Remap};
+use saltpan_proto::planted::Bug;
+use saltpan_proto::{
+    Error, Extent, ExtentId, Incarnation, NodeId, Piece, Result, Selection, Series, TxnId, Version,
+};
 
 use crate::Directory;
-use crate::arrays::Edit;
+use crate::arrays::{Array, Edit};
 use crate::budget::{StepBudget, steps_to_list};
 use crate::commands::commit::check_disjoint;
-use crate::outcomes::Attempt;
+use crate::outcomes::{Attempt, TxnState};
 use crate::rules::verdicts::lists;
 use crate::series::{check_shape, malformed};
 
@@ -68,8 +71,24 @@ impl Directory {
         Ok(Attempt::Published(Vec::new()))
     }
 
+    fn check_archival(&self, array: &Array, archival: Archival, read_at: Version) -> Result<()> {
+        let name = self.arrays.name(array.id);
+        self.arrays.check_not_in_doubt(array.id, None)?;
+        if array.access.owner != archival.owner {
+            Err(Error::permission_denied(format!("only its owner may archive array {name:?}")))
+        } else if self.outcomes.state(archival.writer) != TxnState::Undecided {
+            Err(Error::refused("its node has lost its lease; archive it again"))
+        } else if array.last_truncation > read_at {
+            // Rows that were cut off and have come again carry no sign of that.
+            Err(Error::refused(format!("array {name:?} has been shortened; archive it again")))
+        } else {
+            Ok(())
+        }
+    }
+
     pub(crate) fn remap(&mut self, remap: Remap, budget: &StepBudget) -> Result<Attempt> {
-        let Remap { txn, array: id, read_at, pieces, tiles, series, incarnations } = remap;
+        let Remap { txn, array: id, read_at, pieces, tiles, series, incarnations, archival } =
+            remap;
         budget.spend(steps_to_list(&series))?;
         let array = self.arrays.existing(id).map_err(|gone| Error::refused(gone.to_string()))?;
         if array.target.is_some() {
@@ -78,6 +97,13 @@ impl Directory {
             return Ok(Attempt::Busy);
         }
         let read_at = array.last_shown_by(read_at);
+        if let Some(archival) = archival {
+            self.check_archival(array, archival, read_at)?;
+            // No overlay may hide external bytes.
+            if array.has_overlay() {
+                return Ok(self.merge_to_stage(txn, id));
+            }
+        }
         let mut new = self.protection().check_new_series(&[txn], &series)?;
         new.check_pieces(&pieces, array.spec.bytes(), array)?;
         new.check_tiles(&tiles, array, budget)?;
@@ -92,7 +118,17 @@ impl Directory {
         {
             return Ok(unprotected);
         }
-        let pieces = Piece::joined(pieces);
+        let is_unwritten = |piece: &Piece| {
+            let selection = Selection::contiguous(piece.bytes.clone());
+            array.last_write <= read_at
+                || array.stamps_after(read_at, &selection, budget).next().is_none()
+                || Bug::SwapOverWrites.is_planted()
+        };
+        let (whole, others): (Vec<_>, Vec<_>) =
+            pieces.into_iter().partition(|it| archival.is_some() && is_unwritten(it));
+        budget.check()?;
+        let (whole, others) = (Piece::joined(whole), Piece::joined(others));
+        let (pieces, written) = ([&whole[..], &others].concat(), array.last_write.min(read_at));
         let rewritten = pieces.iter().map(|it| grid.tile_of_run(it)).chain(tiles.iter().cloned());
         let followers = self.followers(array, rewritten, read_at);
         if !self.shares().has_room_to_remap(array, &pieces, &series, tiles.len()) {
@@ -110,7 +146,10 @@ impl Directory {
         let ids = self.list(series, &new);
         let mut edit = Edit::new(id, self.version, &mut self.series);
         self.arrays.update(id, |array| {
-            pieces.iter().for_each(|piece| array.map.remap(&mut edit, piece, read_at));
+            whole
+                .iter()
+                .for_each(|piece| array.map.remap_whole(&mut edit, piece, Version(0)..written));
+            others.iter().for_each(|piece| array.map.remap(&mut edit, piece, read_at));
             tiles.iter().for_each(|tile| array.map.remap_tile(&mut edit, tile, read_at));
             array.open_epoch(edit.version);
         });

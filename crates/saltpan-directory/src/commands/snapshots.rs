@@ -152,7 +152,8 @@ impl Directory {
             let info = named.array_info(true);
             let written_bytes = old.map_or(info.written_bytes, |it| it.stored_bytes);
             let external_bytes = old.map_or(info.external_bytes, |it| it.external_bytes);
-            part.arrays.push(ArrayInfo { written_bytes, external_bytes, ..info });
+            let archived_bytes = old.map_or(info.archived_bytes, |it| it.archived_bytes);
+            part.arrays.push(ArrayInfo { written_bytes, external_bytes, archived_bytes, ..info });
         }
         Ok(part)
     }

@@ -220,6 +220,7 @@ impl Directory {
                 position,
                 external_bytes: 0,
                 shared_bytes: 0,
+                archived_bytes: 0,
             },
         );
     }

@@ -320,6 +320,7 @@ fn open(arrays: &Arrays, array: &Array, epoch: Epoch, intent: &Intent) -> Result
         position: 0,
         external_bytes: 0,
         shared_bytes: 0,
+        archived_bytes: 0,
     };
     Ok(Opened { array, selection, shape, last_change })
 }

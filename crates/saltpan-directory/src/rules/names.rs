@@ -157,6 +157,7 @@ impl Named<'_> {
             position,
             external_bytes,
             shared_bytes: self.record.shared_bytes(),
+            archived_bytes: self.record.archived_bytes(),
         }
     }
 

@@ -421,6 +421,7 @@ impl Pool {
         let (series, incarnations) = (vec![series_of(&extent)], self.incarnations());
         (
             Command::Remap(Remap {
+                archival: None,
                 txn,
                 array,
                 read_at,

@@ -111,7 +111,10 @@ fn remap(
     let pieces = Vec::from_iter(page.grid.as_run(&tile));
     let tiles = Vec::from_iter(pieces.is_empty().then_some(tile));
     let (series, incarnations) = (vec![series_of(&extent)], pool.incarnations());
-    Some((Remap { txn, array, read_at: version, pieces, tiles, series, incarnations }, places))
+    Some((
+        Remap { txn, array, read_at: version, pieces, tiles, series, incarnations, archival: None },
+        places,
+    ))
 }
 
 proptest! {

@@ -2,11 +2,13 @@
 //!
 //! - `read`: from some bytes of an extent to the parts of chunks that have them.
 //! - `staging`: each chunk is decoded by one node, which keeps it on its flash for the whole pool.
+//! - `store`: the names and the chunks of the Zarr stores that the pool writes.
 
 mod memo;
 mod read;
 mod staging;
 pub(crate) mod state;
+pub(crate) mod store;
 
 pub(crate) use read::{check_sample, read, stage};
-pub(crate) use staging::StagingHandler;
+pub(crate) use staging::{StagingHandler, is_home, read_back, read_uncached};

@@ -12,16 +12,18 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ring::digest::{SHA256, digest};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::external::{SourceFault, StoredChunk, most_chunk_bytes};
+use saltpan_proto::external::{Fingerprint, SourceFault, StoredChunk, most_chunk_bytes};
 use saltpan_proto::{BLOCK_BYTES, ExtentId, NodeId, ShardName, schema};
 use saltpan_runtime::{Handler, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::store::checksum;
 use crate::budget::Reservation;
-use crate::calls::{KEEP_TRYING_FOR, SMALL_BYTES};
+use crate::calls::{Backoff, KEEP_TRYING_FOR, SMALL_BYTES};
 use crate::node::Node;
+use saltpan_proto::planted::Bug;
 
 /// A decoded chunk lies on flash in shards of this size.
 pub(super) const PIECE_BYTES: u64 = 4 * BLOCK_BYTES;
@@ -37,6 +39,9 @@ const MOST_HOMES: usize = 2;
 struct Request {
     chunk: StoredChunk,
     bytes: Range<u64>,
+    /// It asks only whether the file can be read now, and nothing is staged.
+    #[serde(default)]
+    is_check: bool,
 }
 
 /// Whether the chunk is on flash now. The bytes are in the body.
@@ -62,12 +67,50 @@ pub(super) async fn read(
     chunk: StoredChunk,
     bytes: Range<u64>,
 ) -> Result<Bytes, SourceFault> {
-    Ok(ask(node, &Request { chunk, bytes }).await?.1)
+    Ok(ask(node, &Request { chunk, bytes, is_check: false }).await?.1)
 }
 
 /// Stages a chunk, and says whether the flash had room.
 pub(super) async fn keep(node: &Arc<Node>, chunk: StoredChunk) -> Result<bool, SourceFault> {
-    Ok(ask(node, &Request { chunk, bytes: 0..0 }).await?.0)
+    Ok(ask(node, &Request { chunk, bytes: 0..0, is_check: false }).await?.0)
+}
+
+/// A chunk's bytes from its file.
+pub(crate) async fn read_uncached(node: &Node, chunk: &StoredChunk) -> Result<Bytes, SourceFault> {
+    Ok(decode(node, chunk).await?.0)
+}
+
+/// Has another node read a chunk that this one has just written. This one could get it from a cache, or
+/// have written it to its own disk, under a mount point.
+pub(crate) async fn read_back(node: &Arc<Node>, chunk: StoredChunk) -> Result<(), SourceFault> {
+    let (own, name) = (node.config.node, name_of(&chunk));
+    let (request, mut backoff) = (Request { chunk, bytes: 0..0, is_check: true }, Backoff::new());
+    let is_alone = || {
+        let members = &node.roster.membership().members;
+        !members
+            .iter()
+            .any(|(&id, it)| id != own && it.is_storage_node() && it.state != NodeState::Drained)
+    };
+    let until = node.host.now() + KEEP_TRYING_FOR;
+    while node.host.now() < until {
+        if is_alone() {
+            return serve(node, &request).await.map(drop);
+        } else if let Some((other, address)) = home_of(node, name, &[own]) {
+            let call =
+                node.network.call(&address, Lane::Read, Service::Staging, Message::new(&request));
+            match call.await.map(|answer| answer.decode::<Reply>()) {
+                Ok(Ok(reply)) => return reply.map(drop).map_err(|it| it.on_node(other)),
+                _ => node.roster.note_unreachable(other, node.host.now()),
+            }
+        }
+        backoff.wait().await;
+    }
+    Err(SourceFault::Unavailable("no other node answers".into()))
+}
+
+/// Whether this node is the one that a `name` falls to, among those that are up.
+pub(crate) fn is_home(node: &Node, name: u64) -> bool {
+    home_of(node, ExtentId(name.into()), &[]).is_some_and(|(home, _)| home == node.config.node)
 }
 
 async fn ask(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), SourceFault> {
@@ -126,7 +169,10 @@ fn piece_at(name: ExtentId, offset: u64) -> ShardName {
 }
 
 async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), SourceFault> {
-    let (Request { chunk, bytes }, name) = (request, name_of(&request.chunk));
+    let (Request { chunk, bytes, is_check }, name) = (request, name_of(&request.chunk));
+    if *is_check {
+        return decode(node, chunk).await.map(|_| (false, Bytes::new()));
+    }
     let starts = || (0..chunk.decoded_bytes).step_by(PIECE_BYTES as usize);
     let is_staged = || starts().all(|start| node.cache.contains(piece_at(name, start)));
     let (piece, first) = (piece_at(name, bytes.start), bytes.start / PIECE_BYTES * PIECE_BYTES);
@@ -194,6 +240,12 @@ pub(super) async fn decode(
     let in_use_bytes = chunk.decoded_bytes + stored_bytes.max(chunk.decoded_bytes);
     let room = node.external.decoding.reserve(in_use_bytes).await;
     let decoded = archives.read(chunk).await?;
+    if let Fingerprint::Checksum { xxh3, .. } = chunk.file.fingerprint
+        && checksum(&decoded) != xxh3
+        && !Bug::TrustedArchive.is_planted()
+    {
+        return Err(SourceFault::altered(&format!("{}:{}", chunk.file.archive, chunk.file.path)));
+    }
     node.count("archive_read_bytes", stored_bytes);
     node.count("archive_chunks_read", 1);
     Ok((decoded, room))

@@ -63,7 +63,7 @@ pub(super) fn delete(node: &Node, garbage: &[ShardKey]) {
 }
 
 /// The first incarnation since the last rebuild, while the hold after that lasts.
-fn recent_rebuild(node: &Node) -> Option<Incarnation> {
+pub(super) fn recent_rebuild(node: &Node) -> Option<Incarnation> {
     let (first, at_s) = node.control.last_rebuild()?;
     let age_s = node.host.unix_time_s().saturating_sub(at_s);
     (age_s < node.config.rebuild_hold.as_secs()).then_some(first)

@@ -97,6 +97,7 @@ pub(super) async fn compact(
         tiles,
         series,
         incarnations,
+        archival: None,
     }))
     .await?;
     node.count("compacted_bytes", len);

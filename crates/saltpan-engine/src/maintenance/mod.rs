@@ -2,6 +2,7 @@
 //! leader's tasks.
 
 mod collect;
+pub(crate) mod collect_stores;
 mod compact;
 pub(crate) mod drain_room;
 pub(crate) mod flatten;

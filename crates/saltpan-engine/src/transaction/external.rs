@@ -4,7 +4,8 @@ use std::ops::Range;
 
 use futures::future::try_join_all;
 use saltpan_proto::external::{
-    ChunkTable, MAX_SAMPLE_BYTES, MAX_TABLE_BYTES, Sample, Staged, most_chunk_bytes,
+    ChunkTable, Fingerprint, MAX_SAMPLE_BYTES, MAX_TABLE_BYTES, Sample, SourceFile, Staged,
+    is_private, most_chunk_bytes,
 };
 use saltpan_proto::{Error, Grid, Reason, Result, schema};
 
@@ -44,8 +45,16 @@ impl Transaction {
         } else if schema::encode(&table).len() as u64 > MAX_TABLE_BYTES {
             return Err(Reason::NotInPlace.error("its table of chunks is too long"));
         }
-        let archives = node.external.archives.get();
-        let archives = archives.ok_or_else(|| Error::bad_value("this node has no archives"))?;
+        let is_own = |it: &&SourceFile| {
+            is_private(&it.path) || matches!(it.fingerprint, Fingerprint::Checksum { .. })
+        };
+        if let Some(SourceFile { path, .. }) = table.files.iter().find(is_own) {
+            return Err(Error::permission_denied(format!(
+                "{path:?} is in a store that a pool has archived, and may delete; import it without \
+                 `--in-place`"
+            )));
+        }
+        let archives = node.external.archives()?;
         table.files = archives.admit(&self.user, std::mem::take(&mut table.files)).await?;
         if let Some(sample) = &sample {
             external::check_sample(node, &table, sample).await?;

@@ -176,6 +176,13 @@ impl Plan {
         self.parts.is_empty() && self.tiles.is_empty() && self.unwritten.is_empty()
     }
 
+    /// Whether all of them hold the fill value, and are stored nowhere.
+    pub(super) fn is_unwritten(&self) -> bool {
+        let is_fill = self.range.array.spec.fill.is_zeros()
+            || self.unwritten.gaps(&self.packed).next().is_none();
+        is_fill && self.parts.is_empty() && self.tiles.is_empty()
+    }
+
     /// Whether all of them are the transaction's own writes, and have not left this node's memory.
     pub fn is_buffered(&self) -> bool {
         let is_buffered =

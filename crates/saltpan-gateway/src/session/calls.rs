@@ -106,6 +106,7 @@ pub(super) fn start(
             external::store(&shared, range, start, (*table, sample))
         }
         Call::Stage { range, packed, fetches } => external::stage(shared, range, packed, fetches),
+        Call::Archive { txn, step } => external::archive(&shared, txn, step),
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {
             writing::commit(&shared, txn, None, Duration::from_millis(within_ms))

@@ -1,12 +1,14 @@
-//! Calls about bytes that stay in the files of an archive.
+//! Calls about bytes that lie in the files of an archive.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::FutureExt;
-use saltpan_proto::Result;
+use futures::{FutureExt, TryFutureExt};
+use saltpan_engine::Archiving;
+use saltpan_proto::archiving::{CHUNK_BYTES, Step};
 use saltpan_proto::external::{ChunkTable, Sample};
-use saltpan_proto::local::{RangeRef, Reply};
+use saltpan_proto::local::{Handle, RangeRef, Reply};
+use saltpan_proto::{Error, Result};
 
 use super::state::Session;
 use super::work::Work;
@@ -47,6 +49,33 @@ pub(super) fn stage(
         let _turn = session.share.loads.acquire().await;
         let (staged, until) = asked.engine.stage(range, packed, fetches).await?;
         Ok(Reply::Staged { staged, until })
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn archive(session: &Session, txn: Handle, step: Step) -> Result<Work> {
+    let txn = session.transactions.get(txn)?;
+    let asked = txn.clone();
+    let work = async move {
+        let progress = match (step, asked.archiving.get()) {
+            (Step::Open { archive, members }, None) => {
+                let open = Archiving::open(&asked.engine, archive, members, CHUNK_BYTES);
+                let opened = asked.archiving.get_or_try_init(|| open.map_ok(Box::new)).await?;
+                opened.opened()
+            }
+            (Step::Write, Some(store)) => store.write(&asked.engine).await?,
+            (Step::Describe { path, metadata }, Some(store)) => {
+                store.describe(&path, metadata).await?
+            }
+            (Step::Swap, Some(store)) => store.swap(&asked.engine).await?,
+            (_, Some(_)) => return Err(Error::bad_value("the transaction has a store already")),
+            (_, None) => {
+                return Err(Error::unavailable(
+                    "the transaction has no store, perhaps because its node has restarted; archive it again",
+                ));
+            }
+        };
+        Ok(Reply::Archiving(progress))
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }

@@ -5,9 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use saltpan_engine::{Transaction, WrittenBlock};
+use saltpan_engine::{Archiving, Transaction, WrittenBlock};
 use saltpan_proto::local::{ALWAYS_TINY_BYTES, Handle, RangeRef, Reply};
 use saltpan_proto::{ArrayId, Error, Opened, Result};
+use tokio::sync::OnceCell;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::range::OpenRange;
@@ -32,6 +33,8 @@ pub(super) struct OpenTxn {
     pub ranges: Vec<OpenRange>,
     /// Once a commit is asked for, or an end call is turned away, forgetting the handle no longer stops it.
     pub committing: AtomicBool,
+    /// The store to which its arrays are being sent.
+    pub archiving: OnceCell<Box<Archiving>>,
     /// Set once a store has failed. The transaction can then only be refused.
     poisoned: OnceLock<Error>,
     forgotten: CancellationToken,
@@ -268,6 +271,7 @@ impl PendingTxn {
             engine,
             ranges,
             committing: AtomicBool::new(false),
+            archiving: OnceCell::new(),
             poisoned: OnceLock::new(),
             forgotten: self.forgotten.clone(),
             blocks,

@@ -286,6 +286,20 @@ pub struct Remap {
     pub tiles: Vec<Tile>,
     pub series: Vec<Series>,
     pub incarnations: Vec<(NodeId, Incarnation)>,
+    /// Present if the series is in a store of an archive. Each piece that has not been written since
+    /// `read_at` is then remapped whole, even if it has holes or has been compacted since.
+    #[serde(default)]
+    pub archival: Option<Archival>,
+}
+
+/// The conditions on which bytes are remapped to a store in an archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Archival {
+    /// The array must belong to this user.
+    pub owner: u32,
+    /// The job that wrote the store must not have ended. After that the store may be deleted, as soon as
+    /// none of its series is listed.
+    pub writer: TxnId,
 }
 
 /// What a transaction wrote to one of its ranges.

@@ -15,8 +15,8 @@ mod rings;
 mod slowness;
 
 pub use command::{
-    Applied, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap, Revised,
-    SeenLength, Stage,
+    Applied, Archival, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap,
+    Revised, SeenLength, Stage,
 };
 pub use flash_turns::{FlashClaims, FlashGrant};
 pub use heartbeat::{

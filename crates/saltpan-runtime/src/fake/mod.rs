@@ -14,6 +14,7 @@
 //! });
 //! ```
 
+mod archives;
 mod disk;
 mod host;
 mod medium;
@@ -21,6 +22,7 @@ mod network;
 mod rng;
 mod world;
 
+pub use archives::{ArchiveFaults, FakeArchives};
 pub use disk::FakeDisk;
 pub use host::FakeHost;
 pub use medium::DiskImage;

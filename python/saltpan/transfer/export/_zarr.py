@@ -114,14 +114,19 @@ class _S3Store(LocalStore):
 
 def _lay_out(store: LocalStore, dataset: Dataset) -> list[Any]:
     """Make a dataset's groups and arrays, and give those."""
-    root = zarr.open_group(store, mode="w-", zarr_format=_format_for(dataset))
+    root, dims = make_groups(store, dataset, _format_for(dataset)), dataset.named_dims()
+    return [_create(root, variable, dims[variable.path]) for variable in dataset.variables]
+
+
+def make_groups(store: Any, dataset: Dataset, zarr_format: Any) -> Any:
+    """Make a dataset's groups in a new store, and give the root."""
+    root = zarr.open_group(store, mode="w-", zarr_format=zarr_format)
     for at, group in dataset.groups.items():
         (root.require_group(at) if at else root).attrs.update(_plain(group.attrs))
     owners: dict[str, Any] = {**dataset.groups, **{each.path: each for each in dataset.variables}}
     if types := {at: found for at, it in owners.items() if (found := _types(it.attrs))}:
         root.attrs[_TYPES_KEY] = types
-    dims = dataset.named_dims()
-    return [_create(root, variable, dims[variable.path]) for variable in dataset.variables]
+    return root
 
 
 def _types(attrs: dict[str, Any]) -> dict[str, str]:

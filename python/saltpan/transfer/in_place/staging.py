@@ -1,4 +1,4 @@
-"""Fetching what was imported in place: into the pool's cache, or for good."""
+"""Fetching what is in place or archived: into the pool's cache, or for good."""
 
 import math
 from collections.abc import Callable, Iterator
@@ -29,7 +29,7 @@ class Staged(NamedTuple):
 def stage(
     pool: Pool, name: str, *, keep: bool = False, jobs: int = 4, progress: bool = False
 ) -> Staged:
-    """Fetch an array that was imported in place, or all such under a name, on all nodes.
+    """Fetch an array that is in place or archived, or all such under a name, on all nodes.
 
     Args:
         pool: Where they are.
