@@ -12,7 +12,9 @@ use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
 use saltpan_proto::recovery::Resume;
 use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User, VOTERS};
-use saltpan_runtime::fake::{Conditions, FakeArchives, FakeDisk, FakeHost, FakeNetwork, SeededRng, World};
+use saltpan_runtime::fake::{
+    Conditions, FakeArchives, FakeDisk, FakeHost, FakeNetwork, SeededRng, World,
+};
 use saltpan_runtime::{Host, Platform};
 use tokio::sync::watch;
 use tracing::{Instrument, Span};
@@ -123,7 +125,7 @@ impl Cluster {
             programs,
             disks,
             archives: (scenario.has_archives)
-.then(|| FakeArchives::new(world.rng(), &crate::archives::NAMES).into()),
+                .then(|| FakeArchives::new(world.rng(), &crate::archives::NAMES).into()),
             history: Mutex::new(History { nodes: scenario.nodes, ..History::default() }),
             scenario,
             unscrubbed: Mutex::default(),

@@ -63,7 +63,9 @@ pub async fn start_all(cluster: Arc<Cluster>, node: Node) {
         node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).run(role));
     }
     if cluster.scenario.has_archives {
-        node.engine.host().spawn(crate::archives::archive_shared_arrays(cluster.clone(), node.clone()));
+        node.engine
+            .host()
+            .spawn(crate::archives::archive_shared_arrays(cluster.clone(), node.clone()));
     }
     if cluster.scenario.has_rarities {
         node.engine.host().spawn(Program::new(cluster.clone(), node.clone()).keep_snapshots());

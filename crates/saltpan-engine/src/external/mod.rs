@@ -2,6 +2,7 @@
 //!
 //! - `read`: from some bytes of an extent to the parts of chunks that have them.
 //! - `staging`: each chunk is decoded by one node, which keeps it on its flash for the whole pool.
+//! - `streams`: how far to stage ahead of a reader.
 //! - `store`: the names and the chunks of the Zarr stores that the pool writes.
 
 mod memo;
@@ -9,6 +10,7 @@ mod read;
 mod staging;
 pub(crate) mod state;
 pub(crate) mod store;
+mod streams;
 
 pub(crate) use read::{check_sample, read, stage};
-pub(crate) use staging::{StagingHandler, is_home, read_back, read_uncached};
+pub(crate) use staging::{Purpose, StagingHandler, is_home, read_back, read_uncached};

@@ -13,7 +13,7 @@ use saltpan_proto::external::{
 use saltpan_proto::{BLOCK_BYTES, Error, Fill, Reason, Result, schema};
 use saltpan_runtime::Buffer;
 
-use super::staging::{self, PIECE_BYTES};
+use super::staging::{self, PIECE_BYTES, Purpose};
 use crate::calls::KEEP_TRYING_FOR;
 use crate::node::Node;
 use crate::shards::{Encoded, FetchError, Location, fetch_stored};
@@ -50,13 +50,16 @@ pub(crate) async fn stage(
     node: &Arc<Node>,
     location: &Arc<Location>,
     bytes: Range<u64>,
+    purpose: Purpose,
 ) -> Result<Staged, FetchError> {
     let (table, bytes) = (&*table_of(KEEP_TRYING_FOR, node, location, &bytes).await?, &bytes);
     let stage = |number: usize| async move {
         let (chunk, mut len) = (&table.chunks[number], 0);
         table.runs(chunk, bytes, &mut |run| len += run.len);
         let is_kept = match table.stored(chunk).filter(|_| len > 0) {
-            Some(stored) => staging::keep(node, stored).await.map_err(FetchError::Source)?,
+            Some(stored) => {
+                staging::keep(node, stored, purpose).await.map_err(FetchError::Source)?
+            }
             None => true,
         };
         Ok(Staged { external_bytes: len, staged_bytes: if is_kept { len } else { 0 } })

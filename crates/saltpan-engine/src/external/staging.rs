@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use ring::digest::{SHA256, digest};
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::external::{Fingerprint, SourceFault, StoredChunk, most_chunk_bytes};
+use saltpan_proto::external::{
+    Fingerprint, SourceFault, SourceFile, StoredChunk, most_chunk_bytes,
+};
 use saltpan_proto::{BLOCK_BYTES, ExtentId, NodeId, ShardName, schema};
 use saltpan_runtime::{Handler, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
@@ -23,6 +25,7 @@ use super::store::checksum;
 use crate::budget::Reservation;
 use crate::calls::{Backoff, KEEP_TRYING_FOR, SMALL_BYTES};
 use crate::node::Node;
+use crate::shards::cache::Keep;
 use saltpan_proto::planted::Bug;
 
 /// A decoded chunk lies on flash in shards of this size.
@@ -31,17 +34,30 @@ pub(super) const PIECE_BYTES: u64 = 4 * BLOCK_BYTES;
 const FLASH_WITHIN: Duration = Duration::from_secs(6);
 /// How long a chunk stays in memory at most, if the flash has not taken it.
 const IN_MEMORY_FOR: Duration = Duration::from_secs(30);
+/// A node remembers one missed chunk for so much of its memory.
+const MEMORY_FOR_A_MISS: u64 = 32 << 10;
 /// How many other nodes a reader asks, before it reads the file itself.
 const MOST_HOMES: usize = 2;
 
-/// Asks for some bytes of a decoded chunk, all in one piece. With none, it asks only to stage it.
+/// Asks for some bytes of a decoded chunk, all in one piece, or for none.
 #[derive(Serialize, Deserialize)]
 struct Request {
     chunk: StoredChunk,
     bytes: Range<u64>,
-    /// It asks only whether the file can be read now, and nothing is staged.
     #[serde(default)]
-    is_check: bool,
+    purpose: Purpose,
+}
+
+/// Why a chunk is asked for.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Purpose {
+    /// Somebody waits for it.
+    #[default]
+    Demand,
+    /// It is staged only if the flash has room, and no read would have to wait for that.
+    Prefetch,
+    /// Only to see that its file can be read now. Nothing is staged.
+    Check,
 }
 
 /// Whether the chunk is on flash now. The bytes are in the body.
@@ -67,12 +83,16 @@ pub(super) async fn read(
     chunk: StoredChunk,
     bytes: Range<u64>,
 ) -> Result<Bytes, SourceFault> {
-    Ok(ask(node, &Request { chunk, bytes, is_check: false }).await?.1)
+    Ok(ask(node, &Request { chunk, bytes, purpose: Purpose::Demand }).await?.1)
 }
 
 /// Stages a chunk, and says whether the flash had room.
-pub(super) async fn keep(node: &Arc<Node>, chunk: StoredChunk) -> Result<bool, SourceFault> {
-    Ok(ask(node, &Request { chunk, bytes: 0..0, is_check: false }).await?.0)
+pub(super) async fn keep(
+    node: &Arc<Node>,
+    chunk: StoredChunk,
+    purpose: Purpose,
+) -> Result<bool, SourceFault> {
+    Ok(ask(node, &Request { chunk, bytes: 0..0, purpose }).await?.0)
 }
 
 /// A chunk's bytes from its file.
@@ -84,7 +104,8 @@ pub(crate) async fn read_uncached(node: &Node, chunk: &StoredChunk) -> Result<By
 /// have written it to its own disk, under a mount point.
 pub(crate) async fn read_back(node: &Arc<Node>, chunk: StoredChunk) -> Result<(), SourceFault> {
     let (own, name) = (node.config.node, name_of(&chunk));
-    let (request, mut backoff) = (Request { chunk, bytes: 0..0, is_check: true }, Backoff::new());
+    let (request, mut backoff) =
+        (Request { chunk, bytes: 0..0, purpose: Purpose::Check }, Backoff::new());
     let is_alone = || {
         let members = &node.roster.membership().members;
         !members
@@ -169,31 +190,46 @@ fn piece_at(name: ExtentId, offset: u64) -> ShardName {
 }
 
 async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), SourceFault> {
-    let (Request { chunk, bytes, is_check }, name) = (request, name_of(&request.chunk));
-    if *is_check {
+    let (Request { chunk, bytes, purpose }, name) = (request, name_of(&request.chunk));
+    if *purpose == Purpose::Check {
         return decode(node, chunk).await.map(|_| (false, Bytes::new()));
     }
     let starts = || (0..chunk.decoded_bytes).step_by(PIECE_BYTES as usize);
     let is_staged = || starts().all(|start| node.cache.contains(piece_at(name, start)));
     let (piece, first) = (piece_at(name, bytes.start), bytes.start / PIECE_BYTES * PIECE_BYTES);
-    if bytes.is_empty() && is_staged() {
-        starts().for_each(|start| node.cache.note_read(piece_at(name, start), node.host.now()));
-        return Ok((true, Bytes::new()));
-    } else if !bytes.is_empty() && node.cache.contains(piece) {
-        let read = node.store.read(piece, bytes.start - first..bytes.end - first);
-        if let Ok(Ok(read)) = timeout(FLASH_WITHIN, read).await {
-            node.cache.note_read(piece, node.host.now());
-            node.count("staged_read_bytes", read.len() as u64);
-            return Ok((true, read));
+    let decoded = loop {
+        let is_on_flash = if bytes.is_empty() { is_staged() } else { node.cache.contains(piece) };
+        if is_on_flash && bytes.is_empty() {
+            starts().for_each(|start| node.cache.note_read(piece_at(name, start), node.host.now()));
+            return Ok((true, Bytes::new()));
+        } else if is_on_flash {
+            let read = node.store.read(piece, bytes.start - first..bytes.end - first);
+            if let Ok(Ok(read)) = timeout(FLASH_WITHIN, read).await {
+                node.cache.note_read(piece, node.host.now());
+                node.count("staged_read_bytes", read.len() as u64);
+                return Ok((true, read));
+            }
+        } else if *purpose == Purpose::Prefetch && !has_leisure_for(node, chunk) {
+            return Ok((false, Bytes::new()));
         }
-    }
-    let late = |_| {
-        let why =
-            format!("{:?}, in archive {:?}: it is too slow", chunk.file.path, chunk.file.archive);
-        SourceFault::Unavailable(why)
+        // Another thread's load may have ended since the look at the flash.
+        let load = async {
+            match !is_on_flash && is_staged() {
+                true => Err(None),
+                false => load(node, name, chunk, !bytes.is_empty()).await.map_err(Some),
+            }
+        };
+        match timeout(KEEP_TRYING_FOR, node.external.chunks.get(name, load)).await {
+            Ok(Ok(decoded)) => break decoded,
+            Ok(Err(None)) => {}
+            Ok(Err(Some(fault))) => return Err(fault),
+            Err(_) => {
+                let SourceFile { path, archive, .. } = &chunk.file;
+                let why = format!("{path:?}, in archive {archive:?}: it is too slow");
+                return Err(SourceFault::Unavailable(why));
+            }
+        }
     };
-    let load = node.external.chunks.get(name, load(node, name, chunk));
-    let decoded = timeout(KEEP_TRYING_FOR, load).await.map_err(late)??;
     let is_staged = is_staged();
     if is_staged {
         node.external.chunks.remove(name);
@@ -203,17 +239,37 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
     Ok((is_staged, Bytes::copy_from_slice(part)))
 }
 
-/// Decodes a chunk, and writes it to flash if there is room.
-async fn load(node: &Arc<Node>, name: ExtentId, chunk: &StoredChunk) -> Result<Bytes, SourceFault> {
+fn has_leisure_for(node: &Node, chunk: &StoredChunk) -> bool {
+    node.cache.has_room(Keep::Staged, chunk.decoded_bytes)
+        && node.external.decoding.try_reserve(2 * chunk.decoded_bytes).is_some()
+}
+
+/// Decodes a chunk, and writes it to flash if there is room. A chunk that reads keep missing makes room.
+async fn load(
+    node: &Arc<Node>,
+    name: ExtentId,
+    chunk: &StoredChunk,
+    is_read: bool,
+) -> Result<Bytes, SourceFault> {
     let (decoded, room) = decode(node, chunk).await?;
     let piece = |start: usize| {
         let end = decoded.len().min(start + PIECE_BYTES as usize);
         (piece_at(name, start as u64), decoded.slice(start..end))
     };
     let pieces = (0..decoded.len()).step_by(PIECE_BYTES as usize).map(piece).collect();
-    let _ = timeout(FLASH_WITHIN, node.cache.stage(&node.host, pieces)).await;
+    let missed_at = node.external.misses.lock().remove(&name).filter(|_| is_read);
+    let _ = timeout(FLASH_WITHIN, node.cache.stage(&node.host, pieces, missed_at)).await;
     drop(room);
     if !node.cache.contains(piece_at(name, 0)) {
+        if is_read {
+            let misses = &mut *node.external.misses.lock();
+            if misses.len() as u64 >= node.config.memory_bytes / MEMORY_FOR_A_MISS {
+                // Names are random, so this forgets any one.
+                let next = misses.range(name..).chain(misses.iter()).next().map(|it| *it.0);
+                next.map(|it| misses.remove(&it));
+            }
+            misses.insert(name, node.host.now());
+        }
         let later = node.clone();
         node.host.spawn(async move {
             sleep(IN_MEMORY_FOR).await;

@@ -1,13 +1,17 @@
 //! What a node keeps in memory for reading external extents.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use saltpan_proto::external::ChunkTable;
 use saltpan_proto::{Error, ExtentId, Result};
 use saltpan_runtime::Archives;
 
 use super::memo::Memo;
+use super::streams::Streams;
 use crate::budget::ByteSemaphore;
 
 pub(crate) struct External {
@@ -19,6 +23,9 @@ pub(crate) struct External {
     pub(super) decoding: ByteSemaphore,
     /// Chunks that are on their way to an archive. To read one may take room for decoding.
     pub encoding: ByteSemaphore,
+    pub streams: Streams,
+    /// When a read last decoded each of some chunks that the flash did not take.
+    pub(super) misses: Mutex<BTreeMap<ExtentId, Duration>>,
 }
 
 impl External {
@@ -29,6 +36,8 @@ impl External {
             chunks: Memo::new(memory_bytes / 12, |chunk| chunk.len() as u64),
             decoding: ByteSemaphore::new(memory_bytes / 8),
             encoding: ByteSemaphore::new(memory_bytes / 8),
+            streams: Streams::new((memory_bytes / 4).min(1 << 30)),
+            misses: Mutex::default(),
         }
     }
 

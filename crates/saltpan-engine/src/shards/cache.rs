@@ -134,7 +134,15 @@ impl ShardCache {
     ///
     /// One time to count as idle would make every sweep that takes longer evict what it needs next. So
     /// each piece has its own, from ten minutes to a day, by its name.
-    pub fn stage(&self, host: &Host, pieces: Vec<(ShardName, Bytes)>) -> oneshot::Receiver<()> {
+    ///
+    /// A chunk that was last `missed_at` some time also replaces pieces that have been idle for several
+    /// times as long. In a cyclic sweep none has. But if chunks span many steps, each block misses them all.
+    pub fn stage(
+        &self,
+        host: &Host,
+        pieces: Vec<(ShardName, Bytes)>,
+        missed_at: Option<Duration>,
+    ) -> oneshot::Receiver<()> {
         let mut wanted_bytes: u64 = pieces.iter().map(|(_, piece)| piece.len() as u64).sum();
         if let Some(&(first, _)) =
             pieces.first().filter(|_| !self.has_room(Keep::Staged, wanted_bytes))
@@ -145,6 +153,7 @@ impl ShardCache {
                 entries.range(first..).chain(entries.range(..first)).take(16 + pieces.len());
             let idle = sample.filter(|(name, entry)| {
                 let patience = LEAST_STAGED_IDLE * (1 << (name.extent.0 >> 8 & 7));
+                let patience = missed_at.map_or(patience, |it| patience.min(4 * (now - it)));
                 entry.keep == Keep::Staged && now > entry.used_at + patience
             });
             for name in Vec::from_iter(idle.map(|(&name, _)| name)) {

@@ -1,6 +1,7 @@
 //! Pointing a range at chunks of files, and staging those.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use saltpan_proto::external::{
@@ -10,9 +11,10 @@ use saltpan_proto::external::{
 use saltpan_proto::{Error, Grid, Reason, Result, schema};
 
 use super::open_extent::OpenExtent;
-use super::plan::Origin;
+use super::plan::{Origin, Plan};
 use super::{Transaction, forks};
-use crate::external;
+use crate::external::{self, Purpose};
+use crate::node::Node;
 use crate::shards::{FetchError, Protection};
 
 /// One call to stage looks at no more of a range than has so many pieces.
@@ -87,38 +89,70 @@ impl Transaction {
                 None => packed.end = packed.start.midpoint(packed.end),
             }
         };
-        let (spec, selection) = (&plan.range.array.spec, &plan.range.selection);
-        let grid = Grid::of(spec);
-        let runs = plan.parts.iter().filter_map(|part| {
-            let Origin::Committed(location) = &part.origin else { return None };
-            let [first, last] =
-                [part.packed.start, part.packed.end - 1].map(|it| plan.extent_offset(part, it));
-            Some((location, first..last + 1, part.packed.end - part.packed.start))
-        });
-        let tiles = plan.tiles.iter().filter_map(|part| {
-            let bytes = part.offset..part.offset + grid.source_len(&part.tile);
-            Some((part.location.as_ref()?, bytes, part.selected_bytes(&grid, selection)))
-        });
-        let parts = runs.chain(tiles).filter(|(location, ..)| location.id().series().is_external());
-        let mut stagings = Vec::new();
-        for (location, bytes, external_bytes) in parts {
-            stagings.push(async move {
-                let all = Staged { external_bytes, staged_bytes: 0 };
-                if !fetches {
-                    return Ok(all);
+        let staged = stage_plan(&self.node, &plan, fetches.then_some(Purpose::Demand)).await?;
+        Ok((staged, packed.end))
+    }
+
+    /// If a plan is of external bytes, and its range is being read in order, stages what follows there.
+    pub(super) fn prefetch_after(&self, plan: &Plan) {
+        let is_external = |origin: &Origin| matches!(origin, Origin::Committed(it) if it.id().series().is_external());
+        let is_external = plan.parts.iter().any(|it| is_external(&it.origin))
+            || plan.tiles.iter().any(|it| it.tile.source.is_external());
+        // The span of a box has chunks that it does not need, and each of its blocks fetches many at once.
+        if !is_external || !plan.range.selection.is_contiguous() {
+            return;
+        }
+        let mut ranges = self.ranges.iter().enumerate();
+        if let Some((number, range)) = ranges.find(|(_, it)| Arc::ptr_eq(&it.opened, &plan.range))
+            && let Some(map) = range.map.clone()
+            && let len = plan.range.selection.len()
+            && let Some(next) =
+                self.node.external.streams.note((self.id, number), &plan.packed, len)
+        {
+            let (node, version) = (self.node.clone(), range.version);
+            let mut plan = Plan::new(plan.range.clone(), next.clone());
+            // A failure is met again by the read that needs the chunk.
+            self.node.host.spawn(async move {
+                if plan.push_committed(&node, &map, version, next, MOST_STAGED_PIECES).await.is_ok()
+                {
+                    let _ = stage_plan(&node, &plan, Some(Purpose::Prefetch)).await;
                 }
-                // The part's span in its extent may have bytes that are not its own.
-                let span = external::stage(&self.node, location, bytes).await?;
-                let left_bytes = span.external_bytes - span.staged_bytes;
-                Ok(Staged { staged_bytes: external_bytes.saturating_sub(left_bytes), ..all })
             });
         }
-        let (name, bytes) = (spec.name.clone(), selection.span_of(packed.clone()));
-        let staged = try_join_all(stagings).await.map_err(|error| match error {
-            FetchError::Lost(_) => Error::range_lost(name, bytes),
-            FetchError::Unavailable(why) => Error::unavailable(why),
-            FetchError::Source(fault) => fault.of_array(name, bytes),
-        })?;
-        Ok((staged.into_iter().fold(Staged::default(), |all, it| all + it), packed.end))
     }
+}
+
+/// Without a `purpose` it only counts.
+async fn stage_plan(node: &Arc<Node>, plan: &Plan, purpose: Option<Purpose>) -> Result<Staged> {
+    let (spec, selection) = (&plan.range.array.spec, &plan.range.selection);
+    let grid = Grid::of(spec);
+    let runs = plan.parts.iter().filter_map(|part| {
+        let Origin::Committed(location) = &part.origin else { return None };
+        let [first, last] =
+            [part.packed.start, part.packed.end - 1].map(|it| plan.extent_offset(part, it));
+        Some((location, first..last + 1, part.packed.end - part.packed.start))
+    });
+    let tiles = plan.tiles.iter().filter_map(|part| {
+        let bytes = part.offset..part.offset + grid.source_len(&part.tile);
+        Some((part.location.as_ref()?, bytes, part.selected_bytes(&grid, selection)))
+    });
+    let parts = runs.chain(tiles).filter(|(location, ..)| location.id().series().is_external());
+    let mut stagings = Vec::new();
+    for (location, bytes, external_bytes) in parts {
+        stagings.push(async move {
+            let all = Staged { external_bytes, staged_bytes: 0 };
+            let Some(purpose) = purpose else { return Ok(all) };
+            // The part's span in its extent may have bytes that are not its own.
+            let span = external::stage(node, location, bytes, purpose).await?;
+            let left_bytes = span.external_bytes - span.staged_bytes;
+            Ok(Staged { staged_bytes: external_bytes.saturating_sub(left_bytes), ..all })
+        });
+    }
+    let (name, bytes) = (spec.name.clone(), selection.span_of(plan.packed.clone()));
+    let staged = try_join_all(stagings).await.map_err(|error| match error {
+        FetchError::Lost(_) => Error::range_lost(name, bytes),
+        FetchError::Unavailable(why) => Error::unavailable(why),
+        FetchError::Source(fault) => fault.of_array(name, bytes),
+    })?;
+    Ok(staged.into_iter().fold(Staged::default(), |all, it| all + it))
 }

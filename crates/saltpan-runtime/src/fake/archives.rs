@@ -45,7 +45,8 @@ impl FakeArchives {
 
     /// Makes a user's file, and gives it as a program would index it.
     pub fn add_file(&self, archive: &str, path: &str, bytes: Bytes) -> SourceFile {
-        let fingerprint = Fingerprint::Stat { inode: 1, size: bytes.len() as u64, mtime_ns: 0, ctime_ns: 0 };
+        let fingerprint =
+            Fingerprint::Stat { inode: 1, size: bytes.len() as u64, mtime_ns: 0, ctime_ns: 0 };
         self.with(archive, |it| it.files.insert(path.into(), bytes));
         SourceFile { archive: archive.into(), path: path.into(), fingerprint, archive_inode: 0 }
     }
@@ -104,12 +105,17 @@ impl Archives for FakeArchives {
     async fn read(&self, chunk: &StoredChunk) -> Result<Bytes, SourceFault> {
         let SourceFile { archive, path, fingerprint, .. } = &chunk.file;
         self.is_faulty(archive).await.map_err(|it| SourceFault::Unavailable(it.message))?;
-        let found = self.with(archive, |it| (it.files.get(path).cloned(), it.spoiled.get(path).copied()));
+        let found =
+            self.with(archive, |it| (it.files.get(path).cloned(), it.spoiled.get(path).copied()));
         let bytes = chunk.bytes.start as usize..chunk.bytes.end as usize;
         match (found, fingerprint) {
             ((Some(file), None), _) => Ok(file.slice(bytes)),
-            ((Some(file), Some(true)), Fingerprint::Checksum { .. }) => Ok(self.damaged(&file[bytes])),
-            ((Some(_), Some(true)), _) => Err(SourceFault::Changed(format!("{path:?} has changed"))),
+            ((Some(file), Some(true)), Fingerprint::Checksum { .. }) => {
+                Ok(self.damaged(&file[bytes]))
+            }
+            ((Some(_), Some(true)), _) => {
+                Err(SourceFault::Changed(format!("{path:?} has changed")))
+            }
             _ => Err(SourceFault::Lost(format!("{path:?} is gone"))),
         }
     }

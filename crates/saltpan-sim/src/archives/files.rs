@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use saltpan_engine::Urgency;
 use saltpan_proto::external::{Chunk, ChunkFormat, ChunkTable, Content, Span};
 use saltpan_proto::{
-    ArrayId, ArraySpec, Axis, CatalogChange, Declared, Error, ErrorKind, Index, Intent, Reason, Result,
+    ArrayId, ArraySpec, Axis, CatalogChange, Declared, Error, ErrorKind, Index, Intent, Reason,
+    Result,
 };
 use saltpan_runtime::fake::{ArchiveFaults, FakeArchives, SeededRng};
 use tokio::time::sleep;
@@ -50,12 +51,14 @@ pub struct Files {
 impl Files {
     pub async fn start(cluster: &Arc<Cluster>) -> Result<Self, Violation> {
         let spec = ArraySpec::of_bytes(NAME, &SHAPE.map(|it| it as u64));
-        let created = cluster.on_any(&cluster.world.rng(), |node| crate::run::create(node, spec)).await;
+        let created =
+            cluster.on_any(&cluster.world.rng(), |node| crate::run::create(node, spec)).await;
         let (Some(Ok(array)), Some(archives)) = (created.clone(), cluster.archives.clone()) else {
             return Promise::Progress.broken(format!("creating {NAME:?} gave {created:?}"));
         };
         let facts = Facts { values: vec![0; SHAPE[0] * SHAPE[1]], ..Facts::default() };
-        let files = Self { cluster: cluster.clone(), archives, array, facts: Arc::new(facts.into()) };
+        let files =
+            Self { cluster: cluster.clone(), archives, array, facts: Arc::new(facts.into()) };
         cluster.world.spawn(files.clone().run());
         Ok(files)
     }
@@ -64,14 +67,18 @@ impl Files {
     pub async fn finish(self) -> Result<(), Violation> {
         let rng = self.cluster.world.rng();
         self.facts.lock().is_ending = true;
-        let has_ended = async || self.facts.lock().has_ended.then_some(()).ok_or("it goes on".into());
+        let has_ended =
+            async || self.facts.lock().has_ended.then_some(()).ok_or("it goes on".into());
         eventually(Promise::Progress, has_ended).await?;
         self.archives.heal(FLAKY);
         self.archives.set_faults(FLAKY, ArchiveFaults::default());
         let reads = async || match self.check(&rng, SHAPE.map(|it| 0..it)).await {
             Some(Ok(())) => Ok(()),
             Some(Err(Error { kind: ErrorKind::RangeLost(_), reason: None, .. }))
-                if self.cluster.scenario.ends_in_ruin => Ok(()),
+                if self.cluster.scenario.ends_in_ruin =>
+            {
+                Ok(())
+            }
             other => Err(format!("reading {NAME:?} gives {other:?}")),
         };
         let read = eventually(Promise::Saved, reads).await;
@@ -99,7 +106,9 @@ impl Files {
                     let (arrays, own) = (vec![self.array], rng.fork());
                     let call = async move |node| drop(archive(&node, &own, FLAKY, arrays).await);
                     // It goes on beside the next calls.
-                    let _ = tokio::time::timeout(rng.millis(1..3000), self.cluster.on_any(rng, call)).await;
+                    let _ =
+                        tokio::time::timeout(rng.millis(1..3000), self.cluster.on_any(rng, call))
+                            .await;
                 }
                 6 | 7 => self.spoil(rng),
                 8 => {
@@ -128,7 +137,8 @@ impl Files {
         let path = format!("{}.nc", self.facts.lock().attempts);
         let table = is_in_place.then(|| self.table_of(rng, &path, &area, &bytes));
         loop {
-            let (this, area, bytes, table) = (self.clone(), area.clone(), bytes.clone(), table.clone());
+            let (this, area, bytes, table) =
+                (self.clone(), area.clone(), bytes.clone(), table.clone());
             self.facts.lock().attempts += 1;
             let attempt = self.facts.lock().attempts;
             let write = async move |node| {
@@ -158,7 +168,12 @@ impl Files {
         padded.resize((rows.next_multiple_of(step) * columns) as usize, 0xee);
         let chunk = |row: u64| Chunk {
             spans: vec![Span(row, step.min(rows - row), 0), Span(0, columns, 0)],
-            content: Content::Stored { file: 0, offset: row * columns, len: step * columns, format: 0 },
+            content: Content::Stored {
+                file: 0,
+                offset: row * columns,
+                len: step * columns,
+                format: 0,
+            },
         };
         ChunkTable {
             shape: vec![rows, columns],
@@ -195,7 +210,8 @@ impl Files {
         };
         self.cluster.history().count(format!("reads of files: {what}"), 1);
         if !is_right {
-            let detail = format!("{area:?} of {NAME:?} gave wrong {what}: {:?}", read.as_ref().err());
+            let detail =
+                format!("{area:?} of {NAME:?} gave wrong {what}: {:?}", read.as_ref().err());
             facts.violation.get_or_insert(Violation { promise, detail });
         }
         Some(read.map(drop))

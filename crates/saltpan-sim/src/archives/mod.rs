@@ -32,7 +32,8 @@ pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
         if cluster.is_winding_down() {
             return archives.set_faults(COLD, ArchiveFaults::default());
         }
-        archives.set_faults(COLD, ArchiveFaults { is_down: false, one_in: [0, 0, 60][rng.index(3)] });
+        archives
+            .set_faults(COLD, ArchiveFaults { is_down: false, one_in: [0, 0, 60][rng.index(3)] });
         let chosen = Array::ALL.into_iter().filter(|&it| it != Array::Scratch && rng.percent(60));
         let chosen = chosen.map(|it| ids[it as usize]).collect();
         let ending = archive(&node, &rng, COLD, chosen).await.unwrap_or_else(|error| {
@@ -44,12 +45,18 @@ pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
 }
 
 /// As `saltpan archive` does, but slowly, and now and then it dies halfway.
-async fn archive(node: &Node, rng: &SeededRng, to: &str, arrays: Vec<ArrayId>) -> Result<&'static str> {
+async fn archive(
+    node: &Node,
+    rng: &SeededRng,
+    to: &str,
+    arrays: Vec<ArrayId>,
+) -> Result<&'static str> {
     let member = |id: &ArrayId| Member { path: id.to_string(), is_swapped: true };
     let members = arrays.iter().map(member).collect();
     let whole = |array| Declared { array, intent: Intent::Read(Index(Vec::new())) };
     let txn = begin(node, arrays.into_iter().map(whole).collect()).await?;
-    let store = Archiving::open(&txn, to.into(), members, [900, 5000, 40_000][rng.index(3)]).await?;
+    let store =
+        Archiving::open(&txn, to.into(), members, [900, 5000, 40_000][rng.index(3)]).await?;
     let is_killed = async || {
         sleep(rng.millis(0..[1, 100, 2000][rng.index(3)])).await;
         rng.percent(4)
@@ -70,7 +77,8 @@ async fn archive(node: &Node, rng: &SeededRng, to: &str, arrays: Vec<ArrayId>) -
 
 async fn begin(node: &Node, ranges: Vec<Declared>) -> Result<Transaction> {
     let (user, owner) = (operator(), LockOwner { pid: 3, thread: node.engine.host().random() });
-    let request = BeginRequest { user, owner, ranges, at: None, batch: None, may_defer_lock: false };
+    let request =
+        BeginRequest { user, owner, ranges, at: None, batch: None, may_defer_lock: false };
     node.engine.begin(request).await
 }
 
