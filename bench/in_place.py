@@ -1,11 +1,11 @@
 """Files read in place: how fast they are indexed, and k-means beside xarray with Dask.
 
     python bench/in_place.py index --dir /scratch --files 10000
-    python bench/in_place.py kmeans --dir /scratch --gib 4 --sweeps 30 [--ways in-place node-lost imported dask]
+    python bench/in_place.py kmeans --dir /scratch --gib 4 --sweeps 30
 
 Each step prints its wall time, and the processor time of all its processes, the nodes included.
-"node-lost" reads in place, and loses a node with its flash and its ranks after a third of the sweeps.
-Those ranks start again on other nodes. With `--flash 170MiB` the files are three times the flash.
+With `--ways node-lost` a node dies with its staged chunks after a third of the sweeps, and its
+ranks start again on others. With `--flash 170MiB` the field is three times the flash.
 Every way of running k-means must end with the same centres.
 """
 

@@ -173,13 +173,19 @@ def test_bad_requests_are_refused_by_name(pool):
 
 def test_the_node_takes_no_step_out_of_order_or_out_of_the_store(pool):
     array, _ = saved(pool)
-    opening = lambda path: {"Open": {"archive": "files", "members": [{"path": path, **swapped}]}}
-    describing = lambda path: {"Describe": {"path": path, "metadata": "{}"}}
-    swapped = {"is_swapped": True}
+
+    def opening(path):
+        return {"Open": {"archive": "files", "members": [{"path": path, "is_swapped": True}]}}
+
+    def describing(path):
+        return {"Describe": {"path": path, "metadata": "{}"}}
+
+    def take(step):
+        txn._opened().native.archive(json.dumps(step))
+
     with array.read(np.s_[1:]).copying() as txn, pytest.raises(ValueError, match="whole arrays"):
-        txn._opened().native.archive(json.dumps(opening("a")))
+        take(opening("a"))
     with array.read().copying() as txn:
-        take = lambda step: txn._opened().native.archive(json.dumps(step))
         for allowed, *refused in [
             (opening("a"), "Write", opening("../a"), opening("/a"), opening("")),
             ("Write", "Swap", describing(""), opening("b")),
@@ -273,7 +279,7 @@ def test_a_store_lives_while_anything_maps_it_and_older_snapshots_need_none(star
 def test_kills_lose_nothing_and_leak_nothing(start_pool, public_dir):
     stand_ins = start_pool(5, "--archive", f"a=file://{public_dir}")
     pool = stand_ins.connect()
-    values = [saved(pool, f"d/{name}")[1] for name in "ab"][0]
+    (_, values), _ = saved(pool, "d/a"), saved(pool, "d/b")
     code = """
         from saltpan.transfer import archiving
         def repeat(take, step, advance):
@@ -295,8 +301,9 @@ def test_kills_lose_nothing_and_leak_nothing(start_pool, public_dir):
     stand_ins.up()
     last = Path(archive(pool, "d", to="a").url).parent
     wait_until(lambda: stores(public_dir) == [last], "the other stores to go", 120)
-    held = lambda: stand_ins.status()["extents"] == 2
-    wait_until(held, "all but the two tables to be freed", 120)
+    wait_until(
+        lambda: stand_ins.status()["extents"] == 2, "all but the two tables to be freed", 120
+    )
     stand_ins.command("down")
     stand_ins.up()
     for name in "ab":

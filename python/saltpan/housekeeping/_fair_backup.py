@@ -49,11 +49,15 @@ def save_all(
         info = infos[number]
         allowed_bytes[info.owner] -= unwritten_bytes[number]
         if allowed_bytes[info.owner] < 0 and info.owner not in needed:
-            how = "rests on files" if info.external_bytes > info.archived_bytes else "hardly written"
+            how = (
+                "rests on files" if info.external_bytes > info.archived_bytes else "hardly written"
+            )
             left_out[info.name] = f"it is vast, and {how}; back it up by its own name"
         elif info.owner not in needed:
             most_bytes = arrays[number].nbytes if info.written_bytes or any(info.fill) else 0
-            costs[number] = (_PAGE_BYTES + most_bytes) / (own_bytes[number] - info.archived_bytes + 1)
+            costs[number] = (_PAGE_BYTES + most_bytes) / (
+                own_bytes[number] - info.archived_bytes + 1
+            )
         else:
             costs[number] = 0
     # A file's header, a fill value and the zeros between scattered bytes take room on the disk, but

@@ -22,7 +22,15 @@ from saltpan.transfer.export import export_dataset
 from saltpan.transfer.in_place import check_kinds
 from saltpan.transfer.in_place.staging import Staged, stage
 
-__all__ = ["Archived", "Staged", "archive", "export_dataset", "import_dataset", "import_files", "stage"]
+__all__ = [
+    "Archived",
+    "Staged",
+    "archive",
+    "export_dataset",
+    "import_dataset",
+    "import_files",
+    "stage",
+]
 
 
 def import_dataset(

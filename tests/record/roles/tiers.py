@@ -114,7 +114,9 @@ class Tiers(Trials):
             source = store
         # No node has read the last chunk of either since it was written, so none has staged it.
         chunk, array = source / "v/c/2/0", self.pool(self.any_node()).open(f"{name}/v")
-        self.claim(op, [141], "files gave other values", np.array_equal(array[:8], values[:8]), True)
+        self.claim(
+            op, [141], "files gave other values", np.array_equal(array[:8], values[:8]), True
+        )
         good, way = chunk.read_bytes(), self.draw.choice(["changed", "gone", "away"])
         if way == "away":
             self.root.rename(self.away)

@@ -1,5 +1,6 @@
 //! Well-formed calls in any order, with the numbers at which arithmetic overflows.
 
+use saltpan_proto::archiving::{Member, Step};
 use saltpan_proto::local::{Call, Handle, Hints, ToNode};
 use saltpan_proto::{
     ArrayId, ArraySpec, Axis, Edit, Expected, Incarnation, Index, Intent, NodeId, Revision, TxnId,
@@ -126,8 +127,21 @@ fn revision(dice: &mut Dice, arrays: &[ArrayId], names: &[String]) -> Revision {
 
 /// A call that stores and loads nothing.
 fn question(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
-    match dice.below(3) {
+    match dice.below(4) {
         0 => Call::Foresee { txn, stored_bytes: dice.extreme() },
+        3 => {
+            let path = ["a", "", "../a"][dice.below(3) as usize].to_owned();
+            let step = match dice.below(4) {
+                0 => Step::Write,
+                1 => Step::Swap,
+                2 => Step::Describe { path, metadata: "{}".into() },
+                _ => Step::Open {
+                    archive: path.clone(),
+                    members: vec![Member { path, is_swapped: dice.one_in(2) }],
+                },
+            };
+            Call::Archive { txn, step }
+        }
         1 => Call::Written { array: dice.pick(arrays), index: index(dice) },
         _ => Call::Locks { from: Default::default() },
     }

@@ -56,7 +56,10 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...], chunks: tuple[
         chunks=chunks,
         fill_value=np.frombuffer(fill, dtype)[0],
         serializer=BytesCodec(endian="big" if dtype.byteorder == ">" else "little"),
-        compressors=[BloscCodec(cname="lz4", shuffle="shuffle", typesize=item_bytes), Crc32cCodec()],
+        compressors=[
+            BloscCodec(cname="lz4", shuffle="shuffle", typesize=item_bytes),
+            Crc32cCodec(),
+        ],
         dimension_names=dims,
         attributes=_plain(attrs),
     )

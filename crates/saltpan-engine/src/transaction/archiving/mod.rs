@@ -118,7 +118,7 @@ impl Archiving {
         let mut checked = None;
         if self.arrays[range].member.is_swapped && !swap.pieces.is_empty() {
             let encoded = schema::encode(&swap);
-            let file = self.folder.put_checked(&format!("tables/{part}"), encoded.into()).await?;
+            let file = self.folder.put_checked(&format!("tables/{part}"), encoded).await?;
             checked = Some(Checked { part, file });
         }
         let state = &mut *self.state.lock();
