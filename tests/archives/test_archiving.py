@@ -259,6 +259,29 @@ def test_archiving_frees_the_quota_and_a_backup_has_the_values(
     np.testing.assert_array_equal(pool.open("back")[:], values)
 
 
+def test_an_earlier_clone_keeps_its_flash_and_a_later_one_the_store(stand_ins, pool, second_user):
+    array, values = saved(pool)
+    with as_user(second_user):
+        stand_ins.connect().clone("a", "earlier")
+    store = Path(archive(pool, "a", to="files").url)
+    with as_user(second_user):
+        stand_ins.connect().clone("a", "later")
+    assert (pool.open("earlier").external_bytes, pool.open("later").archived_bytes) == (
+        0,
+        array.nbytes,
+    )
+    pool.delete("a")
+    # The same round of collection looks at both stores, and this one's bytes are freed later.
+    saved(pool, "b", (4,))
+    other = Path(archive(pool, "b", to="files").url)
+    pool.delete("b")
+    wait_until(lambda: not other.exists(), "a store that nothing maps to go", 120)
+    for name in ("earlier", "later"):
+        np.testing.assert_array_equal(pool.open(name)[:], values)
+    pool.delete("later")
+    wait_until(lambda: not store.exists(), "the clone's store to go", 120)
+
+
 def test_a_store_lives_while_anything_maps_it_and_older_snapshots_need_none(start_pool, public_dir):
     stand_ins = start_pool(3, "--archive", f"a=file://{public_dir}")
     array, values = saved(pool := stand_ins.connect())

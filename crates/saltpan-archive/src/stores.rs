@@ -58,7 +58,9 @@ fn names_in(folder: &OwnedFd) -> io::Result<Vec<String>> {
 /// Opens a folder whose path starts with the private one. If it `makes` those that are missing, it also
 /// syncs each one's parent, since another thread may have made it and not synced that yet.
 fn descend(root: &Path, path: &str, makes: bool) -> io::Result<OwnedFd> {
-    let mut folder = rustix::fs::open(root, FOLDER, Mode::empty())?;
+    // An archive that is only read need not let the nodes list it.
+    let flags = if makes { FOLDER } else { FOLDER | OFlags::PATH };
+    let mut folder = rustix::fs::open(root, flags, Mode::empty())?;
     for (depth, name) in path.split('/').enumerate() {
         let open = || rustix::fs::openat(&folder, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
         let next = match plain(name).map(|_| open())? {

@@ -373,7 +373,11 @@ fn elsewhere(arrays: &[&ArrayInfo]) -> String {
         let total = arrays.iter().map(bytes).fold(0, u64::saturating_add);
         (total > 0).then(|| format!("{} {how}", Size(total)))
     };
-    let notes = [note(|it| it.external_bytes - it.archived_bytes, "in place"), note(|it| it.archived_bytes, "archived"), note(|it| it.shared_bytes, "shared")];
+    let notes = [
+        note(|it| it.external_bytes - it.archived_bytes, "in place"),
+        note(|it| it.archived_bytes, "archived"),
+        note(|it| it.shared_bytes, "shared"),
+    ];
     Vec::from_iter(notes.into_iter().flatten()).join(", ")
 }
 

@@ -198,6 +198,7 @@ impl Scenario {
             has_steps: kind == 2,
             has_histories: matches!(kind, 3 | 4) && self.nodes >= 5,
             has_resumes: kind == 4,
+            clones_arrays: kind == 5,
             ..self
         }
     }
