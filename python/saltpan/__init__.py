@@ -33,6 +33,7 @@ from saltpan.errors import (
     Unavailable,
 )
 from saltpan.group import Group
+from saltpan.history import Commit
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
 from saltpan.teams import Step, Team, team
@@ -45,6 +46,7 @@ __all__ = [
     "Array",
     "Attributes",
     "Batch",
+    "Commit",
     "Conflict",
     "Deadlock",
     "Doubt",

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import json
 import math
 import operator
 import os
@@ -25,6 +26,7 @@ from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Edit
 from saltpan.errors import Error, NoSpace, NotFound, RangeLost, Refused, Unavailable
+from saltpan.history import Commit
 from saltpan.transaction import Intent, Range, Transaction
 
 # "random" is off by default, since a sweep needs blocks fetched ahead and the pager finds most
@@ -251,6 +253,18 @@ class Array(Node[_native.ArrayInfo]):
         self._check_live()
         axes = _indexing.parse(index, self.ndim).axes
         return self._client._connection().wait_for_change(self._id, axes, since, timeout)
+
+    def history(self) -> list[Commit]:
+        """The latest commits to this array, newest first: at most 100. A step or a batch is one.
+
+        A snapshot's array gives those of them that its version has.
+
+        Raises:
+            PermissionDenied: Unless the user may read the array now.
+            NotFound: If it has been deleted.
+        """
+        commits: list[Commit] = json.loads(self._client._connection().history(self._id))
+        return [it for it in commits if self.version is None or it["version"] <= self.version]
 
     def locate(self, index: Any = ...) -> dict[int, int]:
         """Which nodes hold a range, so that a job can run beside its data.

@@ -98,6 +98,7 @@ class Client:
             op.update(more)
             self.log(op=op["op"], **more)
 
+        facts |= {"caller": os.geteuid()}
         note(kind=kind, role=self.role, life=self.life, node=node, t0=now(), **facts)
         try:
             yield op, note

@@ -53,6 +53,9 @@ def mutate(original):
         )
         reads[-1]["seen"] = reads[0]["seen"]
 
+    def logs(record):
+        return [op["history"] for op in record.ops.values() if len(op.get("history", ())) > 2]
+
     def twice(record):
         read = read_of(record, "log")
         read["found"].append([read["found"][0][0], read["box"][0][1] - 1])
@@ -204,6 +207,10 @@ def mutate(original):
         "a refused move is seen": lambda r: step(r, "move").update(result="Refused", error=""),
         "a power cut brings back an old tree": old_tree,
         "a SIGBUS without a release": die,
+        "a log lacks a commit": lambda r: [lines.pop(1) for lines in logs(r)],
+        "a log has a commit twice": lambda r: [lines.append(lines[-1]) for lines in logs(r)],
+        "a log has other bytes": lambda r: [it.__setitem__(3, 1) for it in logs(r)[-1]],
+        "a log has another user": lambda r: [it.__setitem__(2, 7) for it in logs(r)[-1]],
         "a truncation was not made": lambda r: [
             op.update(result="Unavailable")
             for op in r.ops.values()

@@ -71,7 +71,9 @@ mod tests {
         };
         let version = [2, 0, 0, 0].into_iter().filter(|_| !entries.is_empty());
         let acl = Vec::from_iter(version.chain(entries.iter().flat_map(entry)));
-        rights((1, 10), mode, &acl, &User { uid, gids: gids.into(), operator: false }) & READ != 0
+        rights((1, 10), mode, &acl, &User { uid, gids: gids.into(), operator: false, job: None })
+            & READ
+            != 0
     }
 
     #[test]

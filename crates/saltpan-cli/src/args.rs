@@ -15,6 +15,7 @@ use crate::hold::HoldArgs;
 use crate::job::JobArgs;
 use crate::key::KeyArgs;
 use crate::locate::LocateArgs;
+use crate::log::LogArgs;
 use crate::mount::MountArgs;
 use crate::moving::RenumberArgs;
 use crate::run::RunArgs;
@@ -125,6 +126,8 @@ pub enum Command {
     },
     #[command(flatten)]
     Catalog(CatalogCommand),
+    /// List the latest commits to an array or a group: who, when, which job and how much
+    Log(LogArgs),
     /// Show which nodes hold an array, so that a job can run beside its data
     Locate(LocateArgs),
     /// Show the pool as read-only netCDF and .npy files

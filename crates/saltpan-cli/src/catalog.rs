@@ -11,6 +11,7 @@ use saltpan_proto::{
 };
 
 use crate::accounts::{group_id, group_name, user_id, user_name};
+use crate::schedule::{self, ScheduleArgs};
 use crate::table;
 use crate::target::Target;
 use crate::words::{count, date};
@@ -110,6 +111,8 @@ pub enum SnapshotCommand {
         /// The snapshot
         name: String,
     },
+    /// Have the pool take and delete snapshots by itself; or list or end such schedules
+    Schedule(ScheduleArgs),
 }
 
 fn mode(text: &str) -> Result<u16, &'static str> {
@@ -171,7 +174,12 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
                 mode: None,
             })
         }
-        CatalogCommand::Snapshot(SnapshotCommand::Ls) => return list_snapshots(&pool),
+        CatalogCommand::Snapshot(SnapshotCommand::Ls) => {
+            return list_snapshots(&pool).and_then(|()| schedule::mention_own_failures(&pool));
+        }
+        CatalogCommand::Snapshot(SnapshotCommand::Schedule(args)) => {
+            return schedule::run(&pool, args);
+        }
         CatalogCommand::Snapshot(SnapshotCommand::Create { name, prefix }) => {
             vec![CatalogChange::CreateSnapshot { name, prefix }]
         }

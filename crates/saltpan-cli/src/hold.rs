@@ -2,12 +2,11 @@
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
-use jiff::{Span, SpanRelativeTo};
 use saltpan_proto::NodeId;
 use saltpan_proto::directory::NodeState;
 
 use crate::target::Target;
-use crate::words::{duration, list, node_id};
+use crate::words::{duration, list, node_id, seconds};
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("which").args(["nodes", "domain", "all"]))]
@@ -58,28 +57,4 @@ pub fn run(target: &Target, args: HoldArgs) -> Result<()> {
         None => println!("there is no hold on {names}"),
     }
     Ok(())
-}
-
-/// A bare number is seconds.
-pub fn seconds(text: &str) -> Result<u32, &'static str> {
-    let with_units = || {
-        let span = text.parse::<Span>().ok()?;
-        span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?.as_secs().try_into().ok()
-    };
-    let seconds = text.parse().ok().or_else(with_units).filter(|&it| it > 0);
-    seconds.ok_or("a time reads like 90s, 20m or 1h30m, and is at least a second")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_time_has_units_or_is_seconds() {
-        let good = ["45", "90s", "20m", "10min", "1h30m", "1.5h", "2d"].map(seconds);
-        assert_eq!(good, [45, 90, 1200, 600, 5400, 5400, 172_800].map(Ok));
-        for bad in ["", "0", "0s", "-5m", "soon", "1mo", "5ms", "99999999999"] {
-            assert!(seconds(bad).is_err(), "{bad}");
-        }
-    }
 }

@@ -14,12 +14,14 @@ mod job;
 mod key;
 mod locate;
 mod locks;
+mod log;
 mod mount;
 mod moving;
 mod package;
 mod preload;
 mod resume;
 mod run;
+mod schedule;
 mod serve;
 mod standin;
 mod status;
@@ -83,6 +85,7 @@ fn run(Args { pool, command }: Args) -> Result<()> {
         Command::Drain(args) => drain::run(&target, &args),
         Command::Hold(args) => hold::run(&target, args),
         Command::Catalog(command) => catalog::run(&target, command),
+        Command::Log(args) => log::run(&target, &args),
         Command::Locate(args) => locate::run(&target, &args),
         Command::Mount(args) => mount::mount(&target, &args),
         Command::Unmount { dir } => mount::unmount(&dir),

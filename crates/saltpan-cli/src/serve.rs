@@ -9,8 +9,8 @@ use saltpan_files::{ZarrFormat, ZarrOptions};
 use saltpan_proto::{Size, check_name};
 use saltpan_serve::{Listener, Options, Server, Tls, Token};
 
-use crate::hold::seconds;
 use crate::target::Target;
+use crate::words::seconds;
 
 const CHUNK_SIZES: std::ops::RangeInclusive<Size> = Size(1 << 10)..=Size(64 << 20);
 

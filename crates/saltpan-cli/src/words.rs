@@ -1,5 +1,6 @@
 //! Numbers as people write and read them.
 
+use jiff::{Span, SpanRelativeTo};
 use saltpan_proto::NodeId;
 
 pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
@@ -8,9 +9,18 @@ pub fn node_id(text: &str) -> Result<NodeId, &'static str> {
 
 /// `2031-01-05 14:30`, in the local time zone.
 pub fn date(unix_s: u64) -> String {
+    local_time(unix_s, "%F %R")
+}
+
+/// `2031-01-05 14:30:59`, likewise.
+pub fn date_and_second(unix_s: u64) -> String {
+    local_time(unix_s, "%F %T")
+}
+
+fn local_time(unix_s: u64, format: &str) -> String {
     let time = i64::try_from(unix_s).ok().and_then(|s| jiff::Timestamp::from_second(s).ok());
     let local = time.map(|time| time.to_zoned(jiff::tz::TimeZone::system()));
-    local.map_or_else(|| "-".into(), |local| local.strftime("%F %R").to_string())
+    local.map_or_else(|| "-".into(), |local| local.strftime(format).to_string())
 }
 
 /// `1 node`, `2 nodes`.
@@ -44,4 +54,28 @@ pub fn percent(share: f64) -> String {
 /// Seconds since 1970.
 pub fn now_s() -> u64 {
     std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+/// A bare number is seconds.
+pub fn seconds(text: &str) -> Result<u32, &'static str> {
+    let with_units = || {
+        let span = text.parse::<Span>().ok()?;
+        span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?.as_secs().try_into().ok()
+    };
+    let seconds = text.parse().ok().or_else(with_units).filter(|&it| it > 0);
+    seconds.ok_or("a time reads like 90s, 20m or 1h30m, and is at least a second")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_has_units_or_is_seconds() {
+        let good = ["45", "90s", "20m", "10min", "1h30m", "1.5h", "2d"].map(seconds);
+        assert_eq!(good, [45, 90, 1200, 600, 5400, 5400, 172_800].map(Ok));
+        for bad in ["", "0", "0s", "-5m", "soon", "1mo", "5ms", "99999999999"] {
+            assert!(seconds(bad).is_err(), "{bad}");
+        }
+    }
 }

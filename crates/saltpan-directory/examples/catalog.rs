@@ -40,7 +40,7 @@ fn apply(directory: &mut Directory, command: Command) -> Applied {
 fn command(directory: &Directory, change: CatalogChange) -> Command {
     let sequence = directory.version().0;
     let txn = TxnId { node: NODE, incarnation: INCARNATION, sequence };
-    let user = User { uid: 0, gids: vec![0], operator: true };
+    let user = User { uid: 0, gids: vec![0], operator: true, job: None };
     // Real ids are random.
     let fresh_id = ArrayId(sequence.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 2);
     Command::Catalog { txn, user, change, fresh_id }

@@ -59,6 +59,9 @@ pub(crate) struct Staging {
     pub growth_bytes: i128,
     /// Whether it is a user's hidden array. See [`crate::commands::moved_bytes`].
     pub is_lent: bool,
+    /// How many bytes of the target it covers, once the batch is being published.
+    #[serde(default)]
+    pub written_bytes: u64,
 }
 
 /// The bytes that a staging array has, as few tiles.

@@ -92,9 +92,9 @@ pub(crate) fn steps_to_copy(text_bytes: usize) -> u64 {
 
 fn steps_to_change(change: &CatalogChange) -> u64 {
     match change {
-        CatalogChange::CreateSnapshot { .. } | CatalogChange::DeleteSnapshot { .. } => {
-            SNAPSHOT_STEPS
-        }
+        CatalogChange::CreateSnapshot { .. }
+        | CatalogChange::DeleteSnapshot { .. }
+        | CatalogChange::Schedule { .. } => SNAPSHOT_STEPS,
         // These take no budget. They touch as many arrays as their user's quota allows.
         _ if change.touches_many_arrays() => LOCKING.steps,
         CatalogChange::Revise { revision, .. } => steps_foreseen(revision),

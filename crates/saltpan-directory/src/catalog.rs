@@ -1,10 +1,11 @@
-//! Named snapshots, and who is an operator. The names of arrays and groups are in [`crate::tree`].
+//! Named snapshots, their schedules, and who is an operator. The names of arrays and groups are in [`crate::tree`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use saltpan_proto::{ArrayId, TxnId};
+use saltpan_proto::schedule::{Failure, Retention, ScheduleKey};
+use saltpan_proto::{ArrayId, TxnId, User, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::SavedRecord;
@@ -23,6 +24,21 @@ pub(crate) struct Catalog {
     pub snapshot_bytes: u64,
     /// The users who have created arrays, groups or snapshots as operators.
     pub operators: BTreeSet<u32>,
+    #[serde(default)]
+    pub schedules: OrdMap<ScheduleKey, Schedule>,
+}
+
+/// See [`ScheduleInfo`](saltpan_proto::schedule::ScheduleInfo).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Schedule {
+    /// Its maker, with the groups that they had then.
+    pub user: User,
+    pub retention: Retention,
+    pub turn: Version,
+    pub next_s: u64,
+    /// Its snapshots, oldest first. Some may have been deleted since its last turn.
+    pub taken: Vec<(String, Version)>,
+    pub failure: Option<Failure>,
 }
 
 /// A snapshot that nobody sees yet. What it lists so far is charged for, and keeps its version.

@@ -347,6 +347,7 @@ impl Directory {
                 self.narrow_lapse((node, lapsed_at), horizon, pins)
             }
             Maintenance::EndAttempts { node } => self.end_attempts(node),
+            Maintenance::ScheduleFailed { key, turn, why } => self.note_failure(&key, turn, &why),
             Maintenance::Collect { horizon, pins } => {
                 let horizon = horizon.min(Version(self.version.0 - 1));
                 let pins = pins.into_iter().collect();

@@ -8,9 +8,11 @@ use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
     Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
 };
+use saltpan_proto::history::{History, MAX_HISTORIES};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed, check_address};
+use saltpan_proto::schedule::{ScheduleInfo, ScheduleKey};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
@@ -251,6 +253,12 @@ impl Engine {
         links::check_for_ever(self.0).await
     }
 
+    /// Takes and deletes scheduled snapshots whenever this node leads. Never returns.
+    pub async fn keep_schedules(self) {
+        let node = self.0.clone();
+        maintenance::schedules::keep_for_ever(self, node).await
+    }
+
     /// Keeps every version from now on, in the whole pool, until the result is dropped. Meanwhile the
     /// user `uid` counts as a holder of those that they [pin](Self::pin).
     pub fn hold_versions(&self, uid: u32) -> impl Send + use<> {
@@ -445,6 +453,27 @@ impl Engine {
     /// See [`Query::Givers`].
     pub async fn givers(&self, uid: u32) -> Result<Vec<(u32, Version)>> {
         unpack!(self.0.ask(Query::Givers { uid }).await?, Answer::Givers(it) => it)
+    }
+
+    /// See [`Query::Histories`].
+    pub async fn histories(
+        &self,
+        user: &User,
+        arrays: Vec<ArrayId>,
+    ) -> Result<Vec<Result<History>>> {
+        if arrays.len() > MAX_HISTORIES {
+            return Err(Error::bad_value(format!("ask about at most {MAX_HISTORIES} arrays")));
+        }
+        let query = Query::Histories { user: user.clone(), arrays };
+        unpack!(self.0.ask(query).await?, Answer::Histories(it) => it)
+    }
+
+    /// A page of the schedules of snapshots, from after this one.
+    pub async fn schedules(&self, after: Option<ScheduleKey>) -> Result<Page<ScheduleInfo>> {
+        after.iter().try_for_each(|(_, prefix)| check_name_length(prefix))?;
+        let answer = self.0.ask(Query::Schedules { after }).await?;
+        let Page { items, is_last } = unpack!(answer, Answer::Schedules(it) => it)?;
+        Ok(Page { items: items.into_iter().map(|(_, it)| it).collect(), is_last })
     }
 
     /// See [`Query::Purged`].

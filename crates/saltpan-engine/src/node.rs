@@ -63,8 +63,9 @@ pub(crate) const REBUILDS_AT_ONCE: usize = 4;
 /// Longer than an end call, whose own deadline cuts the wait for a record's answer short.
 pub(crate) const UNTIL_STOPPED: Duration = Duration::from_secs(60);
 
-/// A user and their groups, a batch, each range's array and intent, and whether each intent reads and writes.
-pub(crate) type CohortKey = (u32, Vec<u32>, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
+/// A user with their groups and job, a batch, each range's array and intent, and whether each intent reads and writes.
+pub(crate) type CohortKey =
+    (saltpan_proto::User, Option<TxnId>, Vec<(ArrayId, u8)>, Vec<[bool; 2]>);
 
 pub(crate) struct Node {
     pub config: Config,

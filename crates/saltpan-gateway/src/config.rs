@@ -23,4 +23,6 @@ pub struct GatewayConfig {
     pub cgroup: Option<PathBuf>,
     /// Whether blocks that do not all fit in memory are kept there compressed.
     pub compress: bool,
+    /// Where the records of jobs outlive this process. A draft of it ends in `.new`.
+    pub jobs_file: PathBuf,
 }

@@ -54,7 +54,7 @@ impl Gateway {
         let account = Arc::new(Account::of_node(host.metrics()));
         let admission = Admission::new(engine.clone(), config.memory_bytes);
         let sessions = Arc::new(Sessions::new(restart.handed_over()));
-        let jobs = Jobs::start(&engine, &programs, &sessions, config.memory_bytes);
+        let jobs = Jobs::start(&engine, &programs, &sessions, &config);
         let inheritable = Inheritable::default();
         Ok(Self {
             blocklist: Blocklist::new(config.socket.clone()),

@@ -1,6 +1,7 @@
-//! Adds up the accounts of connections by job, and keeps the sums after the job has ended.
+//! Adds up the accounts of connections by job, and keeps the sums after the job and the node
+//! have ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -11,10 +12,14 @@ use saltpan_proto::job::{Activity, JobProcesses, JobQuery, JobRecord, MAX_LABEL_
 use saltpan_proto::status::{Counters, Dependant, ProgramStatus};
 
 use crate::account::Account;
+use crate::config::GatewayConfig;
 use crate::dependants::Sessions;
+use crate::job_file::JobFile;
 use crate::programs::Programs;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+/// A crash forgets no more than this of a job that is running. One that ends is saved with the next sample.
+const SAVE_EVERY: Duration = Duration::from_secs(10);
 /// A record takes up to about 16 KiB.
 const MEMORY_PER_RECORD: u64 = 4 << 20;
 const MAX_LISTED: usize = 32;
@@ -27,12 +32,17 @@ pub(crate) struct Jobs {
     node: NodeId,
     max_records: usize,
     state: Mutex<State>,
+    file: Mutex<JobFile>,
 }
 
 #[derive(Default)]
 struct State {
     connections: BTreeMap<u64, Connection>,
     records: BTreeMap<JobKey, JobRecord>,
+    /// Those that have changed since they were saved.
+    unsaved: BTreeSet<JobKey>,
+    /// Whether a program of one of those has ended.
+    is_save_due: bool,
 }
 
 struct Connection {
@@ -81,11 +91,19 @@ impl Jobs {
         engine: &Engine,
         programs: &Arc<Programs>,
         sessions: &Arc<Sessions>,
-        memory_bytes: u64,
+        config: &GatewayConfig,
     ) -> Arc<Self> {
-        let max_records = (memory_bytes / MEMORY_PER_RECORD).clamp(32, 4096) as usize;
-        let jobs = Arc::new(Self { node: engine.node(), max_records, state: Mutex::default() });
+        let max_records = (config.memory_bytes / MEMORY_PER_RECORD).clamp(32, 4096) as usize;
+        let mut state = State::default();
+        let file = JobFile::open(&config.jobs_file, |record| {
+            state.records.remove(&(record.uid, record.name.clone()));
+            state.record(record, max_records);
+        });
+        state.unsaved.clear();
+        let (state, file) = (state.into(), file.into());
+        let jobs = Arc::new(Self { node: engine.node(), max_records, state, file });
         let weak = Arc::downgrade(&jobs);
+        engine.host().spawn(save_now_and_then(weak.clone()));
         engine.report_programs_of(Source(Arc::downgrade(programs), weak.clone(), sessions.clone()));
         engine.host().spawn(async move {
             while weak.upgrade().map(|jobs| jobs.sample_all()).is_some() {
@@ -106,11 +124,29 @@ impl Jobs {
         let clean = |label: String| {
             String::from_iter(label.chars().filter(|it| !it.is_control()).take(MAX_LABEL_CHARS))
         };
-        let job = (uid, job.map_or_else(|| format!("{}:{pid}", self.node), clean));
+        let name = job.map(clean);
+        let job = (uid, name.clone().unwrap_or_else(|| format!("{}:{pid}", self.node)));
         let (command, counted) = (clean(command), (Counters::new(), Instant::now()));
         let connection = Connection { job, pid, command, account, counted };
         self.state.lock().connections.insert(number, connection);
-        Enrolment { jobs: self.clone(), number }
+        Enrolment { jobs: self.clone(), number, job: name.map(Arc::from) }
+    }
+
+    /// Brings the file up to date. The disk may be slow, so a thread that may block writes it.
+    pub async fn save_all(self: Arc<Self>) {
+        self.sample_all();
+        if self.state.lock().unsaved.is_empty() {
+            return;
+        }
+        let save = move || {
+            let (mut file, mut state) = (self.file.lock(), self.state.lock());
+            let unsaved = std::mem::take(&mut state.unsaved);
+            state.is_save_due = false;
+            let changed = Vec::from_iter(unsaved.iter().map(|job| state.records[job].clone()));
+            drop(state);
+            file.save(&changed, || self.state.lock().records.values().cloned().collect());
+        };
+        let _ = tokio::task::spawn_blocking(save).await;
     }
 
     fn sample_all(&self) {
@@ -120,9 +156,22 @@ impl Jobs {
     }
 }
 
+async fn save_now_and_then(jobs: Weak<Jobs>) {
+    let mut last = Instant::now();
+    loop {
+        tokio::time::sleep(SAMPLE_EVERY).await;
+        let Some(jobs) = jobs.upgrade() else { return };
+        if last.elapsed() >= SAVE_EVERY || jobs.state.lock().is_save_due {
+            jobs.save_all().await;
+            last = Instant::now();
+        }
+    }
+}
+
 impl State {
     fn record(&mut self, sample: JobRecord, max_records: usize) {
         let job = (sample.uid, sample.name.clone());
+        self.unsaved.insert(job.clone());
         if let Some(record) = self.records.get_mut(&job) {
             return record.merge(sample);
         }
@@ -138,7 +187,9 @@ impl State {
         self.records.keys().for_each(|&(uid, _)| *counts.entry(uid).or_default() += 1);
         let rank = |job: &&JobRecord| (counts[&job.uid], job.name.contains(':'), !job.seen_s.1);
         if let Some(job) = self.records.values().max_by_key(rank) {
-            self.records.remove(&(job.uid, job.name.clone()));
+            let job = (job.uid, job.name.clone());
+            self.records.remove(&job);
+            self.unsaved.remove(&job);
         }
     }
 }
@@ -146,6 +197,8 @@ impl State {
 pub(crate) struct Enrolment {
     jobs: Arc<Jobs>,
     number: u64,
+    /// Its job's name, unless it is a lone program.
+    pub job: Option<Arc<str>>,
 }
 
 impl Drop for Enrolment {
@@ -154,6 +207,7 @@ impl Drop for Enrolment {
         let connection = state.connections.remove(&self.number);
         if let Some(last) = connection.and_then(|mut it| it.sample(self.jobs.node)) {
             state.record(last, self.jobs.max_records);
+            state.is_save_due = true;
         }
     }
 }

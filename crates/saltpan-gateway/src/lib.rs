@@ -16,6 +16,7 @@ mod dependants;
 mod gateway;
 mod governor;
 mod headroom;
+mod job_file;
 mod jobs;
 mod plan_room;
 mod programs;
@@ -46,6 +47,8 @@ pub use crate::session::restart::{Parting, SavedSessions};
 
 /// How long to wait when a connection cannot be accepted, as for want of descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// A disk that hangs must not keep the node from handing over.
+const SAVE_JOBS_WITHIN: Duration = Duration::from_secs(2);
 /// Bounds the connections that count against no user: those just accepted, or being turned away.
 const UNCHARGED_CONNECTIONS: usize = 256;
 
@@ -70,7 +73,9 @@ pub async fn serve(
     };
     // A session that ended would free what its program needs.
     sessions.detach_all();
-    Ok(gateway.restart.part(&gateway.engine, &gateway.inheritable, teams).await)
+    let parting = gateway.restart.part(&gateway.engine, &gateway.inheritable, teams).await;
+    let _ = tokio::time::timeout(SAVE_JOBS_WITHIN, gateway.jobs.clone().save_all()).await;
+    Ok(parting)
 }
 
 async fn accept(

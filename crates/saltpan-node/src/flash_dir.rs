@@ -21,6 +21,9 @@ use crate::{mark, mount_points, parting, replica_room, wear};
 /// The subdirectory with the node's replica of the range directory.
 pub const REPLICA: &str = "directory";
 pub const SHARDS: &str = "shards";
+/// The records of the jobs that have run on the node.
+pub const JOBS: &str = "jobs";
+const JOBS_DRAFT: &str = "jobs.new";
 /// Release 0.2 kept disposable copies of blocks here.
 const CACHE: &str = "cache";
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
@@ -203,6 +206,8 @@ impl FlashDir {
                 mark::DRAFT,
                 wear::FILE,
                 wear::DRAFT,
+                JOBS,
+                JOBS_DRAFT,
                 parting::FILE,
                 replica_room::FILE,
                 mount_points::FILE,

@@ -1,6 +1,7 @@
 //! Arrays, who may use them, and changes to the catalog of their names.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +25,7 @@ const MAX_ITEM_BYTES: u64 = i32::MAX as u64;
 const MAX_ARRAY_BYTES: u64 = 1 << 60;
 
 /// Who is calling, as the kernel reported it on the program's socket.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct User {
     /// The user id.
     pub uid: u32,
@@ -32,6 +33,9 @@ pub struct User {
     pub gids: Vec<u32>,
     /// Root, or the user that runs the node: may do anything.
     pub operator: bool,
+    /// The name of the program's job, by its own word. Only what may change an array has it, for the log.
+    #[serde(default)]
+    pub job: Option<Arc<str>>,
 }
 
 /// The owner, Unix group and mode of an array or a group, with their Unix meaning.
@@ -357,6 +361,8 @@ pub enum CatalogChange {
     Settle { doubt: u64, outcome: crate::Outcome },
     /// Accepts the [`ForcedRecoveries`](crate::ForcedRecoveries) so far, for the user or for everyone.
     AcceptRecovery { is_for_everyone: bool },
+    /// Changes the schedule of snapshots of this prefix, or does what it has due.
+    Schedule { prefix: String, change: crate::schedule::ScheduleChange },
 }
 
 impl From<Revision> for CatalogChange {
@@ -434,6 +440,7 @@ impl CatalogChange {
             | Self::SetAccess { name, .. }
             | Self::Purge { name, .. }
             | Self::DeleteSnapshot { name, .. } => check_name(name),
+            Self::Schedule { prefix, change } => change.check(prefix),
             Self::SetQuota { .. } | Self::Settle { .. } | Self::AcceptRecovery { .. } => Ok(()),
         }
     }

@@ -22,8 +22,10 @@ use serde::{Deserialize, Serialize};
 use crate::archiving;
 use crate::directory::DrainMode;
 use crate::external::{ChunkTable, Sample, Staged};
+use crate::history::History;
 use crate::job::{JobAttempt, JobRecord};
 use crate::recovery::{Accepted, Resume, Resumed};
+use crate::schedule::{ScheduleInfo, ScheduleKey};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
 use crate::team::{TeamCall, TeamReply};
 use crate::{
@@ -343,6 +345,10 @@ pub enum Call {
     Shared { arrays: [(ArrayId, Version); 2], bytes: Range<u64> },
     /// Takes a step in sending a transaction's arrays to an archive. Answers `Archiving`.
     Archive { txn: Handle, step: archiving::Step },
+    /// The latest commits of at most [`MAX_HISTORIES`](crate::history::MAX_HISTORIES) arrays. Answers `Histories`.
+    Histories { arrays: Vec<ArrayId> },
+    /// Answers `Schedules`, from after this one.
+    Schedules { after: Option<ScheduleKey> },
 }
 
 /// When a program will read a block that it pins.
@@ -489,4 +495,6 @@ pub enum Reply {
     },
     Shared(bool),
     Archiving(archiving::Progress),
+    Histories(Vec<Result<History>>),
+    Schedules(Page<ScheduleInfo>),
 }

@@ -176,6 +176,9 @@ pub struct DirectoryStatus {
     /// The restarts that may have lost commits, and who has accepted them.
     #[serde(default)]
     pub forced_recoveries: crate::ForcedRecoveries,
+    /// The schedules of snapshots whose last attempt has failed.
+    #[serde(default)]
+    pub failing_schedules: Vec<(crate::schedule::ScheduleKey, crate::schedule::Failure)>,
 }
 
 /// What one user makes the pool hold.

@@ -185,6 +185,11 @@ impl Connection {
         Ok(serde_json::Value::from_iter(doubts).to_string())
     }
 
+    /// As JSON.
+    fn history(&self, py: Python<'_>, array: u64) -> PyResult<String> {
+        Ok(serde_json::json!(waiting(py, || self.pool.history(ArrayId(array)))?).to_string())
+    }
+
     fn givers(&self, py: Python<'_>) -> PyResult<Vec<(u32, u64)>> {
         Ok(waiting(py, || self.pool.givers())?.into_iter().map(|(uid, at)| (uid, at.0)).collect())
     }

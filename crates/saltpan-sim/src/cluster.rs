@@ -110,7 +110,7 @@ pub fn clone_address(node: usize) -> String {
 }
 
 pub fn operator() -> User {
-    User { uid: 0, gids: vec![0], operator: true }
+    User { uid: 0, gids: vec![0], operator: true, job: None }
 }
 
 impl Cluster {

@@ -25,7 +25,7 @@ class Judge(Deaths):
             step()
         self.races(), self.ledger_refusals(), self.room()
         self.claims(), self.errors(), self.totals(), self.memory(), self.lookups()
-        self.lost_files(), self.trees()
+        self.lost_files(), self.trees(), self.logs()
 
     def permissions(self):
         chmods = collections.defaultdict(list)

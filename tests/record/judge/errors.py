@@ -7,8 +7,8 @@ import re
 
 from ..cluster import RESTART_WAIT_S
 from ..nemesis import Nemesis
+from .logs import Logs
 from .races import OUTGROWN, outgrowth
-from .trees import Trees
 
 # Who may get these errors whatever the faults. Those who ask for one catch it themselves.
 USERS_OF_DELETED_ARRAYS = ("lodger", "sweeper", "housekeeper", "corrector", "forecaster")
@@ -37,7 +37,7 @@ KEPT_S = 75
 CLAIMED_WITHIN_S = 18
 
 
-class Errors(Trees):
+class Errors(Logs):
     def errors(self):
         self.forced_recoveries()
         slowed = (each["slowed"] for each in self.events["lull"])

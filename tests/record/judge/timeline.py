@@ -20,6 +20,7 @@ def close_gaps(ops):
     names = "version", "cv", "sv", "since", "woke", "copy_of", "snapshot"
     places = [(op, name) for op in ops for name in names if type(op.get(name)) is int]
     places += [(op["source"], 0) for op in ops if op.get("source")]
+    places += [(line, 0) for op in ops for line in op.get("history", ())]
     shorter, last = {0: 0}, 0
     for version in sorted({each[name] for each, name in places}):
         shorter[version], last = shorter[last] + min(version - last, 1 << 24), version
@@ -45,7 +46,7 @@ class Timeline:
         """Counts an observation for each promise. The first of them names a violation."""
         self.checked.update(promises)
         if not holds:
-            hidden = ("effects", "locks", "before", "after", "source", "intents")
+            hidden = ("effects", "locks", "before", "after", "source", "intents", "history")
             about = {
                 k: round(v, 3) if isinstance(v, float) else v
                 for k, v in (op or {}).items()

@@ -47,7 +47,7 @@ ROLES |= {"importer": 1, "curator": 1, "warden": 1, "intruder": 1}
 ROLES |= {"fortranist": 1, "waiter": 1, "translator": 1, "miniaturist": 1}
 ROLES |= {"gardener": 2, "surveyor": 2, "primer": 1}
 ROLES |= {"cloner": 2, "modeller": 1}
-ROLES |= {"freezer": 1, "librarian": 1, "referrer": 1}
+ROLES |= {"freezer": 1, "librarian": 1, "referrer": 1, "chronicler": 1}
 # These take so much of a pool, or need so much of it left, that they run only if asked for.
 ROLES |= {"hog": 0, "bystander": 0, "columnist": 0, "renamer": 0, "cataloguer": 0, "keeper": 0}
 ROLES |= {"crowd": 0, "giant": 0, "stationer": 0, "hoarder": 0, "seeker": 0, "foreman": 0}

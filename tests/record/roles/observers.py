@@ -11,6 +11,8 @@ from ..log import Record, now
 from ..stamps import FAMILIES, TILED, ballast_row, index, random_box, span, whole
 from .groups import GARDEN, survey
 
+LOGGED = [*TILED, "log", "wide"]
+
 
 class Observers(Client):
     def prober(self):
@@ -42,6 +44,17 @@ class Observers(Client):
             with self.call("attrs", node := self.any_node()) as (op, note):
                 note(values=dict(self.open(node, "log").array.attrs))
 
+    def chronicler(self):
+        """Reads the arrays' logs of commits, often enough to see most lines."""
+        while self.running(0.5):
+            self.read_log(self.draw.choice(LOGGED))
+
+    def read_log(self, name, **facts):
+        with self.call("log", node := self.any_node(), **facts) as (_, note):
+            handle, fields = self.open(node, name), ("version", "time", "uid", "bytes")
+            lines = [[it[field] for field in fields] for it in handle.array.history()]
+            note(array=handle.key, history=lines)
+
     def auditor(self):
         """Asks how transactions ended, and reads everything."""
         ops = [op for op in Record(self.dir).ops.values() if op.get("doubt") or op.get("id")]
@@ -63,6 +76,8 @@ class Observers(Client):
                     break
                 if op["result"] == "ok":
                     break
+        for name in LOGGED * 3:
+            self.read_log(name, audit=f"the log of {name}")
         self.audit("totals", lambda array: {"totals": array[:, 0].tolist()})
         is_intact = lambda a: all((a[n] == ballast_row(n)).all() for n in range(len(a)))
         self.audit("ballast", lambda array: {"intact": is_intact(array)})

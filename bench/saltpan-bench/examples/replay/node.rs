@@ -38,7 +38,7 @@ pub struct Job {
 
 impl Job {
     pub async fn create(pool: &Pool, ranks: u64, strips: u32, variables: u64) -> Result<Arc<Self>> {
-        let user = User { uid: 1000, gids: vec![1000], operator: false };
+        let user = User { uid: 1000, gids: vec![1000], operator: false, job: None };
         let tiles = [pool.members.len() as u64 / u64::from(strips), ranks * u64::from(strips)];
         let of_bytes = ArraySpec::of_bytes("", &[SIDE, SIDE * tiles[0], SIDE * tiles[1]]);
         let spec = ArraySpec { dtype: "<f4".into(), item_bytes: 4, ..of_bytes };

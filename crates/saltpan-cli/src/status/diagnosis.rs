@@ -13,6 +13,7 @@ use crate::words::{count, duration, list};
 
 /// No more nodes than these are named for their cut links.
 const MAX_CUT_NODES: usize = 8;
+const MAX_FAILING_SCHEDULES: usize = 8;
 
 impl Report {
     /// Fills in `health`, `problems` and `notes`.
@@ -128,6 +129,8 @@ impl Report {
                     .into(),
             );
         }
+        let failing = directory.failing_schedules.iter().take(MAX_FAILING_SCHEDULES);
+        self.notes.extend(failing.map(|(key, it)| crate::schedule::describe_failure(key, it)));
         if directory.doubts > 0 {
             self.problems.push(format!(
                 "the rebuild left {} in doubt, whose arrays cannot be used: `saltpan doubts` lists \

@@ -19,7 +19,7 @@ use crate::ledger::Ledger;
 const WITHIN: Duration = Duration::from_secs(5);
 
 pub fn operator() -> User {
-    User { uid: 0, gids: vec![0], operator: true }
+    User { uid: 0, gids: vec![0], operator: true, job: None }
 }
 
 #[derive(Clone)]

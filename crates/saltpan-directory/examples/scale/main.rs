@@ -28,7 +28,7 @@ const FIELD: ArrayId = ArrayId(1);
 const GRID: ArrayId = ArrayId(2);
 
 fn operator() -> User {
-    User { uid: 0, gids: vec![0], operator: true }
+    User { uid: 0, gids: vec![0], operator: true, job: None }
 }
 
 fn resident_bytes() -> u64 {

@@ -25,7 +25,7 @@ pub(crate) struct Holds {
 impl Holds {
     pub fn insert(&mut self, version: Version, user: &User) {
         let gids = user.gids.iter().take(MAX_GROUPS).copied().collect();
-        self.users.insert(version, User { gids, ..*user });
+        self.users.insert(version, User { gids, job: None, ..*user });
         *self.counts.entry(user.uid).or_default() += 1;
     }
 

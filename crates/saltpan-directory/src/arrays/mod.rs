@@ -6,6 +6,7 @@ mod capture;
 mod changes;
 mod checks;
 mod closing;
+mod commit_log;
 mod copies;
 mod edit;
 mod excerpt;
@@ -38,6 +39,7 @@ use self::absent::AbsentReaders;
 use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch, kind};
 pub(crate) use self::capture::{Capture, SavedRecord};
+use self::commit_log::CommitLogs;
 use self::copies::Copies;
 pub(crate) use self::edit::Edit;
 pub(crate) use self::excerpt::Excerpt;
@@ -105,6 +107,8 @@ pub(crate) struct Arrays {
     pub gifts: Gifts,
     #[serde(default)]
     pub absent: AbsentReaders,
+    #[serde(default)]
+    pub commit_logs: CommitLogs,
 }
 
 impl Arrays {
@@ -229,6 +233,9 @@ impl Arrays {
         if before != (array.last_write, array.is_deleted()) {
             array.modified_s = self.unix_s;
             self.changed.push((id, before.0));
+            if array.is_deleted() {
+                self.commit_logs.remove(id);
+            }
         }
         self.map_entries += entries(array);
         set_member(&mut self.with_old_versions, id, array.has_old_versions());

@@ -45,6 +45,9 @@ impl Directory {
             CatalogChange::DeleteSnapshot { name, unchanged_since } => {
                 self.delete_snapshot(user, &name, unchanged_since)?;
             }
+            CatalogChange::Schedule { prefix, change } => {
+                return self.change_schedule((txn, user), prefix, change, budget);
+            }
             CatalogChange::Purge { name, unchanged_since } => {
                 self.purge(user, &name, unchanged_since)?;
             }

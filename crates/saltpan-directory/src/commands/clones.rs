@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use saltpan_proto::history::CommitKind;
 use saltpan_proto::{ArrayId, Error, Piece, Result, SeriesId, Tile, User, Version};
 
 use crate::Directory;
@@ -119,6 +120,9 @@ impl Directory {
             let bound = StepBudget::of_steps(MERGE_STEPS);
             let hidden = under_writes(&target.map.live, &[on_top], &bound);
             self.write_overlay(id, &[on_top], &Mosaics::new(), hidden.bytes);
+        }
+        for write in [write, on_top] {
+            self.log_write(write, user, CommitKind::Copy);
         }
         self.settle_series(shared.into_keys());
         Ok(Attempt::Published(Vec::new()))

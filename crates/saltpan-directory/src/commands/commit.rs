@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
+use saltpan_proto::history::CommitKind;
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, Committed, Error, Grid, Piece, Result, Selection, Series, SeriesId, Source, Tile,
-    TxnId, Version,
+    TxnId, User, Version,
 };
 
 use crate::Directory;
@@ -96,7 +97,25 @@ impl Directory {
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
         appends.for_each(|write| self.locks.mark_stale(write.array));
+        for write in &commit.writes {
+            self.log_write(write, &commit.user, CommitKind::Write);
+        }
         Ok(Attempt::Published(appended_at))
+    }
+
+    /// Logs a write that has been mapped, as this `kind` unless it is an append.
+    pub(crate) fn log_write(&mut self, write: &ArrayWrite, user: &User, kind: CommitKind) {
+        let Some(array) = self.arrays.get(write.array).filter(|_| !write.is_empty()) else {
+            return;
+        };
+        let (kind, bytes) = if let Some(rows) = write.appended_rows {
+            (CommitKind::Append, rows * array.spec.row_bytes())
+        } else {
+            let pieces = write.pieces.iter().map(|it| it.bytes.end - it.bytes.start);
+            let tiles = write.tiles.iter().map(|it| array.map.live.grid().len(it));
+            (kind, pieces.chain(tiles).sum())
+        };
+        self.log_commit(write.array, user, kind, bytes);
     }
 
     /// What to answer if a record's writer must place some of its series anew.

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use saltpan_proto::directory::ArrayWrite;
+use saltpan_proto::history::CommitKind;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User};
 
@@ -45,6 +46,7 @@ impl Directory {
         }
         self.make_way_for(user, &writes, budget)?;
         writes.iter().for_each(|write| _ = self.write(write, &Mosaics::new()));
+        writes.iter().for_each(|write| self.log_write(write, user, CommitKind::Truncate));
         let version = self.version;
         for (write, rows) in writes.iter().zip(kept_rows) {
             self.arrays.update(write.array, |array| {

@@ -24,6 +24,7 @@ pub(crate) mod purge;
 pub(crate) mod relocate;
 mod restores;
 pub(crate) mod revisions;
+mod schedules;
 pub(crate) mod shard_reports;
 mod snapshot_deletion;
 mod snapshots;

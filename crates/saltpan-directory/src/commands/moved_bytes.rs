@@ -61,7 +61,14 @@ impl Directory {
             let growth_bytes = i128::from(source.charged_bytes()) - i128::from(replaced_bytes);
             let MovedBytes { source: id, target } = moved;
             lent.push((
-                Staging { id, target, appends: false, growth_bytes, is_lent: true },
+                Staging {
+                    id,
+                    target,
+                    appends: false,
+                    growth_bytes,
+                    is_lent: true,
+                    written_bytes: 0,
+                },
                 cutter,
             ));
             entries += source.map.live.entries() as u64;

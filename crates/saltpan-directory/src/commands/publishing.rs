@@ -12,6 +12,7 @@ use std::collections::btree_map::Entry;
 
 use itertools::Itertools;
 use saltpan_proto::directory::{Applied, Revised};
+use saltpan_proto::history::CommitKind;
 use saltpan_proto::{ArrayId, Committed, Error, Grid, Piece, Reason, Result, Tile, TxnId, User};
 
 use crate::Directory;
@@ -186,6 +187,11 @@ impl Directory {
         }
         overlay_cuts.iter().for_each(|cut| self.unmap_on_top(cut));
         self.batches.set_phase(txn, Phase::Publishing);
+        for it in self.batches.get_mut(txn).into_iter().flat_map(|batch| &mut batch.staging) {
+            let Some(staged) = self.arrays.get(it.id) else { continue };
+            let is_whole = it.appends || it.is_lent;
+            it.written_bytes = if is_whole { staged.spec.bytes() } else { staged.stored_bytes() };
+        }
         if has_edits {
             self.publish(txn, &StepBudget::unlimited());
         }
@@ -325,6 +331,14 @@ impl Directory {
         }
         let stagings = self.batches.get(id).map(|batch| batch.staging.clone()).unwrap_or_default();
         let appended_at = stagings.iter().filter_map(|&staging| self.reveal(staging)).collect();
+        if let Some(user) = self.batches.get(id).map(|batch| batch.user.clone()) {
+            for Staging { target, appends, written_bytes, .. } in stagings {
+                let kind = if appends { CommitKind::Append } else { CommitKind::Write };
+                if written_bytes > 0 {
+                    self.log_commit(target, &user, kind, written_bytes);
+                }
+            }
+        }
         let committed = Committed { version: self.version, appended_at };
         self.outcomes.decide(id, Ok(committed.clone()));
         self.outcomes.batches.push(id, committed);

@@ -300,6 +300,7 @@ impl Directory {
                     appends,
                     growth_bytes: 0,
                     is_lent: false,
+                    written_bytes: 0,
                 });
                 self.arrays.insert(staging_array(*staging, target, appends, user, self.version));
             }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::{Command, Maintenance};
+use saltpan_proto::schedule::ScheduleChange;
 use saltpan_proto::{ArrayId, CatalogChange, Doubt, GroupInfo, SnapshotInfo, TxnId, User, Version};
 
 use super::records::{Other, Record, outermost_first, with_inner};
@@ -300,8 +301,14 @@ fn transaction_of(command: &Command) -> Option<TxnId> {
 fn other_in(directory: &Directory, version: Version, command: &Command) -> Option<Other> {
     let (user, change) = command.catalog_change()?;
     Some(match change {
-        CatalogChange::CreateSnapshot { name, .. } => Other::MadeSnapshot(name.clone()),
-        CatalogChange::DeleteSnapshot { name, .. } => directory.deletion_of(name)?,
+        CatalogChange::CreateSnapshot { name, .. }
+        | CatalogChange::Schedule { change: ScheduleChange::Take { name, .. }, .. } => {
+            Other::MadeSnapshot(name.clone())
+        }
+        CatalogChange::DeleteSnapshot { name, .. }
+        | CatalogChange::Schedule { change: ScheduleChange::Trim { name, .. }, .. } => {
+            directory.deletion_of(name)?
+        }
         CatalogChange::Purge { name, unchanged_since } => {
             let purge =
                 Purge { version, ..directory.plan_purge(user, name, *unchanged_since).ok()? };

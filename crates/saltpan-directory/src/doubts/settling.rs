@@ -243,5 +243,5 @@ fn may_settle(user: &User, doubt: &Doubt) -> bool {
 }
 
 fn operator() -> User {
-    User { uid: 0, gids: vec![0], operator: true }
+    User { uid: 0, gids: vec![0], operator: true, job: None }
 }

@@ -9,6 +9,7 @@ mod shown;
 mod status;
 
 use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::history::{History, MAX_HISTORIES};
 use saltpan_proto::{
     ArrayId, Error, Index, Reason, Result, Selection, SeriesId, TxnId, User, Version,
 };
@@ -103,6 +104,11 @@ impl Directory {
             Query::Accepted { uid } => {
                 self.forced_recoveries.check(*uid).map(|()| Answer::Accepted)?
             }
+            Query::Histories { user, arrays } => {
+                let arrays = arrays.iter().take(MAX_HISTORIES);
+                Answer::Histories(arrays.map(|&id| self.history(user, id)).collect())
+            }
+            Query::Schedules { after } => Answer::Schedules(self.list_schedules(after.as_ref())),
             Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),
         })
@@ -130,6 +136,12 @@ impl Directory {
         }
         let arrays = arrays.iter().filter_map(|&id| self.arrays.get(id));
         arrays.flat_map(|array| array.epochs_after(since).map(|from| (array.id, from))).collect()
+    }
+
+    fn history(&self, user: &User, id: ArrayId) -> Result<History> {
+        self.arrays.check_not_in_doubt(id, None)?;
+        self.arrays.check_may_read(self.arrays.existing(id)?, user)?;
+        Ok(self.arrays.commit_logs.history(id))
     }
 
     fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {

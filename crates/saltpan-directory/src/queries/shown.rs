@@ -29,6 +29,9 @@ impl Directory {
                 let changes = pin.arrays.iter().map(|&id| self.last_change_of(id));
                 changes.max().unwrap_or_default().min(pin.version)
             }
+            (Query::Histories { arrays, .. }, _) => {
+                arrays.iter().map(|&id| self.last_change_of(id)).max().unwrap_or_default()
+            }
             (Query::Changed { .. }, Ok(Answer::Pending | Answer::Publishing)) => Version(0),
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
@@ -61,6 +64,7 @@ impl Directory {
                 | Query::Version
                 | Query::Accepted { .. }
                 | Query::Doubts { .. }
+                | Query::Schedules { .. }
                 | Query::Bloated { .. }
                 | Query::Landed { .. }
                 | Query::Locks { .. },

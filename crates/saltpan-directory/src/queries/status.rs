@@ -59,6 +59,7 @@ impl Directory {
             users,
             safety: Safety::default(),
             forced_recoveries: self.forced_recoveries.clone(),
+            failing_schedules: self.failing_schedules().take(MAX_LISTED).collect(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! What a whole directory weighs, and whether that fits the voters.
 
 use crate::Directory;
-use crate::footprint::weight_with_purged;
+use crate::footprint::{weight_of_schedule, weight_with_purged};
 use crate::rules::shares::Shares;
 
 /// How far a directory is too large for its voters.
@@ -46,5 +46,8 @@ impl Directory {
                 (snapshot.owner, weight_with_purged(snapshot, purged.into_iter().flatten()))
             }));
         charges.into_iter().for_each(|(owner, bytes)| self.recharge_snapshot(owner, 0, bytes));
+        for ((owner, prefix), schedule) in self.catalog.schedules.clone() {
+            self.recharge_snapshot(owner, 0, weight_of_schedule(&prefix, &schedule));
+        }
     }
 }

@@ -197,7 +197,8 @@ impl Shares<'_> {
     /// About the most memory that the maps, series and catalog take on a voter, with a Raft snapshot.
     pub fn footprint_bytes(self) -> u64 {
         let maps_bytes = self.arrays.map_entries() * ENTRY_BYTES + self.series.memory_bytes();
-        maps_bytes.saturating_sub(self.ignored.memory_bytes) + self.catalog_bytes()
+        let logs_bytes = self.arrays.commit_logs.memory_bytes();
+        maps_bytes.saturating_sub(self.ignored.memory_bytes) + self.catalog_bytes() + logs_bytes
     }
 
     fn held_bytes(self) -> u64 {

@@ -215,7 +215,8 @@ fn a_large_snapshot_is_gone_at_once_and_freed_over_several_entries() {
     pool.restore();
     assert!(pool.directory.footprint_bytes() > footprint_bytes + 100 * MANY as u64);
     pool.free_all();
-    assert_eq!((pool.directory.footprint_bytes(), pool.status().extents), (footprint_bytes, 1));
+    let left = (pool.directory.footprint_bytes(), pool.status().extents);
+    assert_eq!(left, (footprint_bytes + crate::commit_logs::LINE_BYTES, 1));
 }
 
 #[test]

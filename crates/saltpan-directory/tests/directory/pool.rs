@@ -9,7 +9,7 @@ use saltpan_proto::status::DirectoryStatus;
 use saltpan_proto::*;
 
 pub fn user(uid: u32) -> User {
-    User { uid, gids: vec![uid], operator: uid == 0 }
+    User { uid, gids: vec![uid], operator: uid == 0, job: None }
 }
 
 pub fn index(bytes: Range<u64>) -> Index {

@@ -312,7 +312,8 @@ fn a_staged_entry_is_charged_for_the_copy_that_publishing_makes() {
     pool.stage(batch, array, 0, 1, 1000);
     let staged_bytes = pool.directory.footprint_bytes();
     pool.must(Command::Publish { txn: batch });
-    assert!(pool.directory.footprint_bytes() <= staged_bytes);
+    let logged_bytes = crate::commit_logs::LOG_BYTES + crate::commit_logs::LINE_BYTES;
+    assert!(pool.directory.footprint_bytes() <= staged_bytes + logged_bytes);
 }
 
 #[test]

@@ -10,6 +10,7 @@ pub(crate) mod garbage_candidates;
 mod handoff;
 mod repair;
 mod salvage;
+pub(crate) mod schedules;
 mod scrub;
 mod tasks;
 

@@ -148,7 +148,7 @@ mod tests {
     use super::*;
 
     fn query(intent: Intent) -> BeginQuery {
-        let user = User { uid: 1, gids: vec![1], operator: false };
+        let user = User { uid: 1, gids: vec![1], operator: false, job: None };
         let ranges = vec![(Declared { array: ArrayId(1), intent }, None)];
         BeginQuery { user, ranges, at: None, batch: None, reader: None }
     }

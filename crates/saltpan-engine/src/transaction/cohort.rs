@@ -92,7 +92,7 @@ impl Peer {
             return None;
         }
         let kinds = || intents.iter().map(|it| [it.reads(), it.writes()]).collect();
-        let key = |batch| (user.uid, user.gids.clone(), batch, ranges.clone(), kinds());
+        let key = |batch| (user.clone(), batch, ranges.clone(), kinds());
         let usual_size = |key| (node.cohort_sizes.get(&key).into(), key);
         let cohort = node.cohorts.get_or_insert(key(batch), || Cohort {
             node: node.clone(),

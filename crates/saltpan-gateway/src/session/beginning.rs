@@ -36,8 +36,10 @@ pub(super) fn begin(
         placed: !matches!(intent, Intent::Append(_)),
     };
     let uses: Vec<_> = ranges.iter().map(use_of).collect();
+    // A part of a batch is logged with the batch.
+    let is_logged = batch.is_none() && uses.iter().any(|it| it.writable);
     let read = BeginRequest {
-        user: session.user.clone(),
+        user: if is_logged { session.author() } else { session.user.clone() },
         owner: owner_in(&session, thread),
         ranges: ranges.into_iter().map(|(declared, _)| declared).collect(),
         at,
@@ -82,7 +84,7 @@ pub(super) fn begin_batch(
     let work = async move {
         let batch = match earlier {
             Some(id) => session.gateway.engine.adopt_batch(id, &session.user, owner).await?,
-            None => session.gateway.engine.begin_batch(&session.user, owner).await?,
+            None => session.gateway.engine.begin_batch(&session.author(), owner).await?,
         };
         open(&session, session.pid, reservation, batch, &[])
     };

@@ -47,6 +47,8 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Accesses { .. }
             | Call::Purged { .. }
             | Call::Givers
+            | Call::Histories { .. }
+            | Call::Schedules { .. }
             | Call::Doubts { .. }
     )
 }
@@ -191,7 +193,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
     match call {
         Call::Ticket => {
             let charge = session.share.charge(TICKET_BYTES, Term::Long)?;
-            Ok(Reply::Ticket(session.tickets.keep(engine.ticket(user).await?, charge)))
+            Ok(Reply::Ticket(session.tickets.keep(engine.ticket(&session.author()).await?, charge)))
         }
         Call::Catalog { ticket, change, expected } => {
             let (ticket, deleted) = (session.tickets.take(ticket)?, session.passing.note(&change));
@@ -229,6 +231,8 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             engine.is_shared(user, arrays, bytes).await.map(Reply::Shared)
         }
         Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
+        Call::Histories { arrays } => engine.histories(user, arrays).await.map(Reply::Histories),
+        Call::Schedules { after } => engine.schedules(after).await.map(Reply::Schedules),
         Call::Givers => engine.givers(user.uid).await.map(Reply::Givers),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
         Call::Jobs { name } => {

@@ -14,6 +14,7 @@ pub(super) fn identify(socket: &UnixStream) -> io::Result<(User, u32)> {
         uid: peer.uid(),
         gids: std::iter::once(peer.gid()).chain(others).collect(),
         operator: peer.uid() == 0 || peer.uid() == rustix::process::geteuid().as_raw(),
+        job: None,
     };
     Ok((user, peer.pid().unwrap_or(0).cast_unsigned()))
 }

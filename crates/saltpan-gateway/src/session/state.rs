@@ -143,6 +143,12 @@ impl Session {
         });
     }
 
+    /// Its user with its job, for what may change an array.
+    pub fn author(&self) -> User {
+        let job = self.enrolment.get().and_then(|(enrolment, _)| enrolment.job.clone());
+        User { job, ..self.user.clone() }
+    }
+
     pub fn allowance(&self) -> u32 {
         self.attachment.allowance.borrow().slots
     }

@@ -444,7 +444,7 @@ impl Team {
     /// Asking for the outcome of an open batch refuses it.
     fn refuse_batch(&self) {
         let Some(batch) = self.notes.lock().verdict.batch else { return };
-        let user = User { uid: self.id.uid, gids: Default::default(), operator: false };
+        let user = User { uid: self.id.uid, gids: Default::default(), operator: false, job: None };
         let engine = self.peers.0.clone();
         self.peers.0.host().spawn(async move {
             for _ in 0..10 {

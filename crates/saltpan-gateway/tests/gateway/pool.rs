@@ -118,7 +118,7 @@ impl Pool {
         let parting = self.runtime.block_on(gateway).expect("it ends").expect("it had started");
         fs::remove_file(dir.join("socket")).expect("it is ours");
         let (root, _entered) =
-            (User { uid: 0, gids: vec![0], operator: true }, self.runtime.enter());
+            (User { uid: 0, gids: vec![0], operator: true, job: None }, self.runtime.enter());
         let spill = |&id| Unclaimed {
             name: (id, 0),
             uid: 0,
@@ -179,6 +179,7 @@ fn start_gateway(dir: PathBuf, engine: Engine, left: (Vec<Unclaimed>, SavedSessi
         owns_process: false,
         cgroup,
         compress: true,
+        jobs_file: dir.join("jobs"),
     };
     let serve = saltpan_gateway::serve(
         engine.clone(),

@@ -155,7 +155,11 @@ pub fn costly_questions(attacker: &mut Attacker) -> Attempt<Vec<Call>> {
         vec![Call::Status, calls::arrays(""), calls::snapshots(), Call::Array { name }];
     if sends_revisions() {
         let index = calls::index(&[calls::every(1, 2)]);
-        questions.push(Call::Written { array: attacker.victims("pieces")?, index });
+        let array = attacker.victims("pieces")?;
+        questions.push(Call::Written { array, index });
+        questions
+            .push(Call::Histories { arrays: vec![array; saltpan_proto::history::MAX_HISTORIES] });
+        questions.push(Call::Schedules { after: None });
     }
     Ok(questions)
 }

@@ -194,6 +194,8 @@ pub enum Maintenance {
     /// Keeps no versions for those of a node's lapses whose readers' attempt has ended. If the node has its
     /// lease, forgets that its present readers are of such an attempt, since they have outlived it.
     EndAttempts { node: NodeId },
+    /// What a schedule has due could not be done. It is ignored if the schedule has moved on from that turn.
+    ScheduleFailed { key: crate::schedule::ScheduleKey, turn: Version, why: String },
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.

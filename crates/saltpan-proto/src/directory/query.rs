@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::LockOwner;
 use super::{Coding, Membership, Pin};
+use crate::history::History;
+use crate::schedule::{ScheduleInfo, ScheduleKey};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, Declared, Doubt, Error, Grid, GroupInfo, Incarnation,
@@ -93,6 +95,10 @@ pub enum Query {
     /// Whether two arrays, each at a version that is kept, map these bytes to the same places, so that they
     /// are equal. It says no if the user may not read both, or if it would take long to tell.
     Shared { user: User, arrays: [(ArrayId, Version); 2], bytes: Range<u64> },
+    /// The latest commits of each array, or why the user may not see them.
+    Histories { user: User, arrays: Vec<ArrayId> },
+    /// A page of the schedules of snapshots, each with its maker, from after this one.
+    Schedules { after: Option<ScheduleKey> },
 }
 
 /// The answer to a [`Query`].
@@ -139,6 +145,8 @@ pub enum Answer {
     Givers(Vec<(u32, Version)>),
     Version(Version),
     Shared(bool),
+    Histories(Vec<Result<History>>),
+    Schedules(Page<(User, ScheduleInfo)>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

@@ -98,7 +98,7 @@ mod tests {
     use crate::{User, schema};
 
     fn joint(requesters: Vec<Requester>) -> JointLock {
-        let user = User { uid: 1, gids: vec![], operator: false };
+        let user = User { uid: 1, gids: vec![], operator: false, job: None };
         JointLock { user, batch: None, ranges: vec![], requesters }
     }
 

@@ -1,0 +1,89 @@
+//! The latest commits of an array, or of all the arrays under a group.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use saltpan_proto::history::{History, LoggedCommit, MAX_HISTORIES};
+use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::schedule::ScheduleInfo;
+
+use crate::wire::unpack;
+use crate::{ArrayId, ErrorKind, Pool, Reason, Result, Version};
+
+/// What one version did to some arrays.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogLine {
+    /// With the bytes of them all.
+    pub commit: LoggedCommit,
+    /// Their present names, in order.
+    pub arrays: Vec<String>,
+}
+
+impl Pool {
+    /// An array's latest commits, newest first.
+    pub fn history(&self, array: ArrayId) -> Result<Vec<LoggedCommit>> {
+        self.histories(&[array])?.remove(0).map(|it| it.commits)
+    }
+
+    /// Those of the array of this name, or of the arrays under it that the user may read. The lines go
+    /// back only as far as all their logs do, so none lacks an array.
+    pub fn log(&self, name: &str) -> Result<Vec<LogLine>> {
+        let (arrays, newest) = match self.open(name) {
+            Err(error) if error.reason == Some(Reason::IsGroup) => {
+                self.list_tree(name, false).map(|it| (it.arrays, it.version))?
+            }
+            array => (vec![array?], Version(u64::MAX)),
+        };
+        let (mut lines, mut forgotten) = (BTreeMap::new(), Version(0));
+        let (mut refusal, mut has_read_any) = (None, false);
+        for some in arrays.chunks(MAX_HISTORIES) {
+            let histories = self.histories(&Vec::from_iter(some.iter().map(|it| it.id)))?;
+            for (array, history) in some.iter().zip(histories) {
+                let history = match history {
+                    Err(it)
+                        if matches!(it.kind, ErrorKind::PermissionDenied | ErrorKind::NotFound) =>
+                    {
+                        refusal.get_or_insert(it);
+                        continue;
+                    }
+                    history => history?,
+                };
+                (has_read_any, forgotten) = (true, forgotten.max(history.forgotten));
+                // The arrays that were asked about earlier would be missing from a later commit.
+                for commit in history.commits.into_iter().filter(|it| it.version <= newest) {
+                    add(&mut lines, commit, &array.spec.name);
+                }
+            }
+            drop(lines.split_off(&Reverse(forgotten)));
+        }
+        refusal.filter(|_| !has_read_any).map_or(Ok(lines.into_values().collect()), Err)
+    }
+
+    fn histories(&self, arrays: &[ArrayId]) -> Result<Vec<Result<History>>> {
+        unpack!(self.call(Call::Histories { arrays: arrays.into() })?, Reply::Histories(it) => it)
+    }
+
+    /// Every user's schedules of snapshots.
+    pub fn schedules(&self) -> Result<Vec<ScheduleInfo>> {
+        let mut all = Vec::new();
+        loop {
+            let after = all.last().map(ScheduleInfo::key);
+            let page = unpack!(self.call(Call::Schedules { after })?, Reply::Schedules(it) => it)?;
+            all.extend(page.items);
+            if page.is_last {
+                return Ok(all);
+            }
+        }
+    }
+}
+
+fn add(lines: &mut BTreeMap<Reverse<Version>, LogLine>, commit: LoggedCommit, array: &str) {
+    let (bytes, kind) = (commit.bytes, commit.kind);
+    let line = lines.entry(Reverse(commit.version)).or_insert_with(|| LogLine {
+        commit: LoggedCommit { bytes: 0, ..commit },
+        arrays: Vec::new(),
+    });
+    line.commit.bytes = line.commit.bytes.saturating_add(bytes);
+    line.commit.kind = line.commit.kind.min(kind);
+    line.arrays.push(array.into());
+}

@@ -1,0 +1,185 @@
+//! Schedules of snapshots. The leader's node sends what is due as changes of the schedule's own user,
+//! so they meet every check that the user's own would. A schedule's `turn` lets only one of them count.
+
+use saltpan_proto::schedule::{
+    Failure, MAX_FAILURE_CHARS, Retention, ScheduleChange, ScheduleInfo, ScheduleKey,
+};
+use saltpan_proto::{Error, Page, Result, TxnId, User, Version};
+
+use crate::Directory;
+use crate::budget::{SNAPSHOT_STEPS, StepBudget, VISIT_STEPS};
+use crate::catalog::Schedule;
+use crate::footprint::weight_of_schedule;
+use crate::outcomes::Attempt;
+use crate::rules::names::{missing, not_owned};
+
+const MAX_SCHEDULES_PER_USER: usize = 64;
+const MAX_GROUPS: usize = 1024;
+const PAGE_SCHEDULES: usize = 64;
+
+impl Directory {
+    pub(crate) fn change_schedule(
+        &mut self,
+        (txn, user): (TxnId, &User),
+        prefix: String,
+        change: ScheduleChange,
+        budget: &StepBudget,
+    ) -> Result<Attempt> {
+        change.check(&prefix)?;
+        let key = (user.uid, prefix);
+        match change {
+            ScheduleChange::Set(retention) => self.set_schedule(user, key, retention)?,
+            ScheduleChange::Cancel { owner } => self.cancel_schedule(user, (owner, key.1))?,
+            ScheduleChange::Take { turn, name, now_s } => {
+                self.check_turn(&key, turn, None)?;
+                let attempt = self.snapshot((txn, user), name.clone(), key.1.clone(), budget)?;
+                if matches!(attempt, Attempt::Published(_)) {
+                    self.end_turn(&key, Some((name, now_s)));
+                }
+                return Ok(attempt);
+            }
+            ScheduleChange::Trim { turn, name } => {
+                self.check_turn(&key, turn, Some(&name))?;
+                self.delete_snapshot(user, &name, None)?;
+                self.end_turn(&key, None);
+            }
+        }
+        Ok(Attempt::Published(Vec::new()))
+    }
+
+    fn set_schedule(&mut self, user: &User, key: ScheduleKey, retention: Retention) -> Result<()> {
+        self.check_has_readable(user, &key.1)?;
+        let old = self.catalog.schedules.get(&key);
+        let all = self.catalog.schedules.range((user.uid, String::new())..);
+        if old.is_none()
+            && all.take_while(|it| it.0.0 == user.uid).count() >= MAX_SCHEDULES_PER_USER
+        {
+            return Err(Error::no_space(format!(
+                "user {} has {MAX_SCHEDULES_PER_USER} schedules; cancel one, or schedule a group above them",
+                user.uid
+            )));
+        }
+        let gids = user.gids.iter().take(MAX_GROUPS).copied().collect();
+        let new = Schedule {
+            user: User { gids, job: None, ..*user },
+            retention,
+            turn: self.version,
+            next_s: 0,
+            taken: old.map(|it| it.taken.clone()).unwrap_or_default(),
+            failure: None,
+        };
+        let weight = |it| weight_of_schedule(&key.1, it);
+        self.shares().check_catalog_room(user, user.uid, old.map_or(0, weight), weight(&new))?;
+        self.check_deferred(user)?;
+        self.replace_schedule(&key, Some(new));
+        Ok(())
+    }
+
+    /// Turns down a prefix of which this user's first snapshot is sure to fail.
+    fn check_has_readable(&self, user: &User, prefix: &str) -> Result<()> {
+        self.arrays.doubts.check_name(prefix)?;
+        if self.arrays.tree.find(prefix).is_none() {
+            return Err(missing(&self.arrays.tree, prefix, "array or group"));
+        }
+        let (budget, mut refusal) = (StepBudget::of_steps(SNAPSHOT_STEPS), Ok(()));
+        for it in self.names().under(prefix, "") {
+            if !budget.try_spend(VISIT_STEPS) || it.record.may_read(user) {
+                return Ok(());
+            } else if !it.record.is_group && refusal.is_ok() {
+                refusal = self.arrays.check_may_read(it.record, user);
+            }
+        }
+        refusal
+    }
+
+    fn cancel_schedule(&mut self, user: &User, key: ScheduleKey) -> Result<()> {
+        let (owner, prefix) = &key;
+        if !self.catalog.schedules.contains_key(&key) {
+            return Err(Error::not_found(format!(
+                "user {owner} has no schedule for {prefix:?}; `saltpan snapshot schedule` lists them"
+            )));
+        } else if !user.operator && user.uid != *owner {
+            return Err(not_owned("the schedule for", prefix, *owner));
+        }
+        self.replace_schedule(&key, None);
+        Ok(())
+    }
+
+    /// Checks that a schedule is still at this turn, and has this snapshot too many.
+    fn check_turn(&self, key: &ScheduleKey, turn: Version, surplus: Option<&str>) -> Result<()> {
+        let info = self.catalog.schedules.get(key).map(|it| self.describe_schedule(key, it));
+        match info.is_some_and(|it| it.turn == turn && it.surplus.as_deref() == surplus) {
+            true => Ok(()),
+            false => Err(Error::unavailable("the schedule has changed meanwhile")),
+        }
+    }
+
+    /// A snapshot has been deleted, or one has been `taken` at that date.
+    fn end_turn(&mut self, key: &ScheduleKey, taken: Option<(String, u64)>) {
+        let Some(mut schedule) = self.catalog.schedules.get(key).cloned() else { return };
+        schedule.taken = self.still_kept(&schedule).cloned().collect();
+        (schedule.turn, schedule.failure) = (self.version, None);
+        if let Some((name, now_s)) = taken {
+            let version = self.catalog.snapshots.get(&name).map(|it| it.version);
+            schedule.taken.extend(version.map(|version| (name, version)));
+            // It keeps its time of day, and makes up for no snapshot that it has missed.
+            let every_s = u64::from(schedule.retention.every_s);
+            let late_s = now_s.checked_sub(schedule.next_s).filter(|_| schedule.next_s > 0);
+            schedule.next_s = now_s.saturating_add(every_s - late_s.unwrap_or(0) % every_s);
+        }
+        self.replace_schedule(key, Some(schedule));
+    }
+
+    pub(crate) fn note_failure(&mut self, key: &ScheduleKey, turn: Version, why: &str) {
+        let Some(schedule) = self.catalog.schedules.get_mut(key).filter(|it| it.turn == turn)
+        else {
+            return;
+        };
+        let since_s = schedule.failure.as_ref().map_or(self.arrays.unix_s, |it| it.since_s);
+        let why = why.chars().take(MAX_FAILURE_CHARS).collect();
+        schedule.failure = Some(Failure { since_s, why });
+    }
+
+    fn replace_schedule(&mut self, key: &ScheduleKey, new: Option<Schedule>) {
+        let weight = |it: Option<&Schedule>| it.map_or(0, |it| weight_of_schedule(&key.1, it));
+        let old = self.catalog.schedules.remove(key);
+        self.recharge_snapshot(key.0, weight(old.as_ref()), weight(new.as_ref()));
+        self.catalog.schedules.extend(new.map(|it| (key.clone(), it)));
+    }
+
+    /// A snapshot that has been made again under the same name has another version.
+    fn still_kept<'a>(&'a self, it: &'a Schedule) -> impl Iterator<Item = &'a (String, Version)> {
+        let snapshots = &self.catalog.snapshots;
+        it.taken.iter().filter(|(name, at)| snapshots.get(name).is_some_and(|it| it.version == *at))
+    }
+
+    fn describe_schedule(&self, (owner, prefix): &ScheduleKey, it: &Schedule) -> ScheduleInfo {
+        let kept = Vec::from_iter(self.still_kept(it).map(|(name, _)| name));
+        let surplus = kept.first().filter(|_| kept.len() > it.retention.keep as usize);
+        ScheduleInfo {
+            prefix: prefix.clone(),
+            owner: *owner,
+            retention: it.retention,
+            turn: it.turn,
+            next_s: it.next_s,
+            kept: kept.len() as u32,
+            newest: kept.last().copied().cloned(),
+            surplus: surplus.copied().cloned(),
+            failure: it.failure.clone(),
+        }
+    }
+
+    /// See [`Query::Schedules`](saltpan_proto::directory::Query::Schedules).
+    pub(crate) fn list_schedules(&self, after: Option<&ScheduleKey>) -> Page<(User, ScheduleInfo)> {
+        let rest = self.catalog.schedules.range(after.cloned().unwrap_or_default()..);
+        let mut rest = rest.filter(|&(key, _)| Some(key) != after);
+        let page = rest.by_ref().take(PAGE_SCHEDULES);
+        let items = page.map(|(key, it)| (it.user.clone(), self.describe_schedule(key, it)));
+        Page { items: items.collect(), is_last: rest.next().is_none() }
+    }
+
+    pub(crate) fn failing_schedules(&self) -> impl Iterator<Item = (ScheduleKey, Failure)> {
+        let all = self.catalog.schedules.iter();
+        all.filter_map(|(key, it)| it.failure.clone().map(|failure| (key.clone(), failure)))
+    }
+}
