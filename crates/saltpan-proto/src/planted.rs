@@ -36,6 +36,12 @@ pub enum Bug {
     TrustedArchive,
     /// A store is deleted once its writer has ended, whatever maps it.
     EarlyStoreDeletion,
+    /// A begin at a named version is answered by any voter that has that version, with the permissions that it knows.
+    StaleRights,
+    /// A node that has lost its lease may begin to read.
+    NoLeaseCheck,
+    /// A begin lets its low watermark go when it asks, and not when it has its pin.
+    EarlyWatermark,
 }
 
 #[cfg(feature = "planted")]

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use saltpan_proto::{ArrayId, Committed, Error, ErrorKind, Outcome, Result, TxnId, Version};
 
 use crate::arrays::{Array, Tile};
+use crate::{Promise, Violation};
 
 /// Many things happen in one millisecond, so each also gets its place in the one true order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,6 +30,8 @@ pub struct History {
     pub longest_recovery: Duration,
     /// The extents that were saved although two losses would have destroyed them.
     pub exposed: Vec<String>,
+    /// The first that was noticed during the run.
+    pub breach: Option<Violation>,
     /// The clones of arrays that their programs have left, and the reads of clones that were wrong.
     pub clones: Vec<KnownClone>,
     pub wrong_clones: Vec<String>,
@@ -171,6 +174,10 @@ impl History {
         self.disturbances
             .iter()
             .any(|disturbance| applies(disturbance.kind) && overlaps(&disturbance.time))
+    }
+
+    pub fn note_breach(&mut self, promise: Promise, detail: String) {
+        self.breach.get_or_insert(Violation { promise, detail });
     }
 
     pub fn count(&mut self, name: impl Into<String>, amount: u64) {

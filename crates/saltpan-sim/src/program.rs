@@ -259,6 +259,9 @@ impl Program {
         let (owner, batch) = (record.owner(), batch.map(|batch| batch.id));
         let request = BeginRequest { user: operator(), owner, ranges, at, batch, may_defer_lock };
         let txn = record.note_begun(self.node.engine.begin(request).await)?;
+        if self.cluster.scenario.has_revocations {
+            crate::pins::check(&self.cluster, &self.node, &txn);
+        }
         Ok((record, txn))
     }
 

@@ -28,6 +28,12 @@ pub enum Promise {
     Collected,
     /// No node panics, or refuses to start.
     Sound,
+    /// No begin that is called after a `chmod` has returned goes by the old permissions.
+    Private,
+    /// A read begins only at a version at which its node has a lease.
+    Leased,
+    /// A node lets no version go that one of its begins may yet pin.
+    Pinned,
 }
 
 /// A broken promise.

@@ -15,7 +15,8 @@ use crate::nemesis::{Histories, Nemesis};
 use crate::operator::accept_recoveries;
 use crate::scenario::Scenario;
 use crate::{
-    Promise, Report, Violation, arbiter, archives, checker, finale, health, program, tally, unsaved,
+    Promise, Report, Violation, arbiter, archives, checker, finale, health, program, revocations,
+    tally, unsaved,
 };
 
 /// Runs the simulation of one seed. The same seed and code give the same report.
@@ -63,6 +64,9 @@ async fn simulate(
         let first_images = set_up(&cluster.0, &rng).await?;
         world.spawn(arbiter::run(cluster.0.clone()));
         world.spawn(accept_recoveries(cluster.0.clone()));
+        if cluster.0.scenario.has_revocations {
+            world.spawn(revocations::run(cluster.0.clone()));
+        }
         program::survivors::start(&cluster.0);
         let job = cluster.0.scenario.has_unsaved_steps.then(|| unsaved::Job::start(&cluster.0));
         let job = OptionFuture::from(job).await.transpose()?;

@@ -41,6 +41,8 @@ pub const FIRST_RANK_SEED: u64 = 6_000_000;
 pub const FIRST_STEP_SEED: u64 = 6_500_000;
 /// And from this one on they also read neighbouring boxes together, while others write them.
 pub const FIRST_HALO_SEED: u64 = 6_900_000;
+/// And from this one on a guest's ranks lose their right to read, and begins' leases and pins are checked.
+pub const FIRST_REVOCATION_SEED: u64 = 6_990_000;
 /// A million seeds from this one have pools with just enough failure domains for wide stripes.
 pub const FIRST_WIDE_SEED: u64 = 8_000_000;
 /// Some programs outlive their nodes' processes on the million seeds from this one, and from twenty times
@@ -99,6 +101,8 @@ pub struct Scenario {
     pub has_steps: bool,
     /// Whether they also begin to read together.
     pub has_halos: bool,
+    /// Whether arrays are closed to a guest who reads them.
+    pub has_revocations: bool,
     /// Whether nodes move between failure domains, and whole domains lose their shards.
     pub changes_domains: bool,
     /// Whether some commits carry a revision.
@@ -160,6 +164,7 @@ impl Scenario {
             has_steps: (FIRST_STEP_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed)
                 || clones_mosaics,
             has_halos: (FIRST_HALO_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed),
+            has_revocations: (FIRST_REVOCATION_SEED..FIRST_RANK_SEED + 1_000_000).contains(&seed),
             changes_domains: seed >= FIRST_DOMAIN_SEED && seed.is_multiple_of(3) && nodes >= 5,
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,

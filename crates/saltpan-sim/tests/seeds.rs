@@ -8,9 +8,10 @@ use saltpan_sim::{
     FIRST_ARCHIVE_SEED, FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED,
     FIRST_DIRECTORY_ONLY_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HALO_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED,
-    FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED, FIRST_SHARING_SEED,
-    FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED,
-    FIRST_WIDE_SEED, Promise, Report, Summary, run, run_with,
+    FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED,
+    FIRST_REVOCATION_SEED, FIRST_SHARING_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED,
+    FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report, Summary, run,
+    run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -293,6 +294,14 @@ fn every_promise_holds_when_ranks_share_their_begins() {
 }
 
 #[test]
+fn every_promise_holds_when_a_guest_loses_the_right_to_read() {
+    let summary = run_all((FIRST_REVOCATION_SEED..).take(4), threads(), run);
+    assert_all_pass(&summary);
+    let paths = ["guests admitted", "guests turned away"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 2]);
+}
+
+#[test]
 fn every_promise_holds_when_nodes_are_slow_or_cannot_be_dialled() {
     let summary = run_all((FIRST_SLOW_NODE_SEED..).take(30), threads(), run);
     assert_all_pass(&summary);
@@ -375,6 +384,7 @@ fn assert_caught(bug: Bug, promise: Promise) {
         Bug::TrustedRecovery => FIRST_LOST_COMMIT_SEED,
         Bug::NoReadIndex | Bug::LateBegin | Bug::SharedLoss | Bug::SharedOutcome => FIRST_HALO_SEED,
         Bug::SwapOverWrites | Bug::TrustedArchive | Bug::EarlyStoreDeletion => FIRST_ARCHIVE_SEED,
+        Bug::StaleRights | Bug::NoLeaseCheck | Bug::EarlyWatermark => FIRST_REVOCATION_SEED,
         _ => 0,
     };
     let caught = OnceLock::new();
@@ -428,6 +438,21 @@ fn hazard_3_collecting_under_a_reader_is_caught() {
 #[test]
 fn a_followers_answer_without_a_read_index_is_caught() {
     assert_caught(Bug::NoReadIndex, Promise::Visible);
+}
+
+#[test]
+fn permissions_that_are_older_than_the_read_index_are_caught() {
+    assert_caught(Bug::StaleRights, Promise::Private);
+}
+
+#[test]
+fn a_begin_without_a_lease_is_caught() {
+    assert_caught(Bug::NoLeaseCheck, Promise::Leased);
+}
+
+#[test]
+fn a_low_watermark_that_goes_before_the_pin_is_caught() {
+    assert_caught(Bug::EarlyWatermark, Promise::Pinned);
 }
 
 #[test]

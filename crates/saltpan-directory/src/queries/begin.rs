@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use saltpan_proto::directory::{BeginQuery, Begun, LossCursor, MapChanges, MapPage, PartSources};
+use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     ArrayId, ArrayInfo, ArraySpec, Error, Index, Intent, Opened, Reason, Result, Selection, Source,
     User, Version,
@@ -73,7 +74,8 @@ impl Directory {
         pages: &mut FirstPages,
         budget: &StepBudget,
     ) -> Result<Begun> {
-        query.reader.map_or(Ok(()), |reader| self.check_leased(reader))?;
+        let reader = query.reader.filter(|_| !Bug::NoLeaseCheck.is_planted());
+        reader.map_or(Ok(()), |reader| self.check_leased(reader))?;
         let version = query.at.unwrap_or(self.version);
         let batch = query.batch.map(|id| self.batches.open_for(id, &query.user)).transpose()?;
         let mut begun = Begun {

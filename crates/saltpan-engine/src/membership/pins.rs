@@ -23,6 +23,8 @@ pub(crate) struct Pins(Arc<Mutex<Table>>);
 #[derive(Default)]
 struct Table {
     newest_known: Version,
+    /// The horizon of the last report.
+    reported: Version,
     low_watermarks: Counted<Version>,
     /// Those of the low watermarks under which a user is listing arrays, to pin them next.
     listings: Counted<(u32, Version)>,
@@ -49,6 +51,11 @@ impl Pins {
     /// No report so far has let this version go, or any later one.
     pub fn horizon(&self) -> Version {
         self.0.lock().horizon()
+    }
+
+    /// Whether a report has let this version go. A low watermark at or below it prevents that.
+    pub fn has_let_go(&self, version: Version) -> bool {
+        version < self.0.lock().reported
     }
 
     /// Notes a version that is committed.
@@ -141,8 +148,9 @@ impl Pins {
 
     /// The horizon, and the pins that reach behind it. Later ones are safe without being named.
     pub fn report(&self) -> (Version, Vec<(Pin, u32)>) {
-        let table = self.0.lock();
+        let mut table = self.0.lock();
         let horizon = table.horizon();
+        table.reported = horizon;
         let mut pins: Vec<_> =
             table.pins.0.keys().filter(|(pin, _)| pin.version < horizon).copied().collect();
         pins.dedup_by_key(|(pin, _)| *pin);

@@ -155,6 +155,10 @@ async fn ask_directory(
     let freshness = match granted {
         Some(version) => Freshness::AtLeast(version),
         None if Bug::StaleBegin.is_planted() => Freshness::AtLeast(node.pins.newest_known()),
+        None if Bug::StaleRights.is_planted() => {
+            let named: Option<Vec<_>> = hulls.iter().map(|hull| hull.query.at).collect();
+            named.into_iter().flatten().max().map_or(Freshness::Newest, Freshness::AtLeast)
+        }
         None => Freshness::Newest,
     };
     node.count("begin_batches", granted.is_none().into());

@@ -15,6 +15,7 @@ pub fn check(history: &History) -> Result<(), Violation> {
     if let Some(wrong) = history.wrong_clones.first() {
         return Promise::Visible.broken(wrong.clone());
     }
+    history.breach.clone().map_or(Ok(()), Err)?;
     order::check_outcomes(history)?;
     order::check_real_time(history)?;
     contents::check(history)?;
