@@ -1,11 +1,16 @@
 """Holds terabytes on one machine, through a sweep, a restart and the loss of two nodes.
 
     python bench/terabytes.py [--tb 60] [--nodes 10] [--dir /var/tmp]
+    python bench/terabytes.py --phase create|write|sweep|check --share K/N [--tb 60]
 
-Prints a line of JSON for each phase, and checks every stamp. The data is one constant with a stamp
-in every MiB, which says where it lies and which sweep wrote it. It shrinks over a thousand times,
-so the directory, the number of extents and the nodes' indexes are real, and the rates of disks and
-links are not. `coded_from` is lowered, so that such small extents are still cut into stripes.
+The second form is for separate machines, whose nodes have `coded_from = "8KiB"`. One creates the
+array. Then all N run each phase, and whoever starts them restarts and destroys nodes in between.
+
+Prints a line of JSON for each phase. A sweep and the last check read every stamp, and all of one
+piece in each slab. The data is one constant with a stamp in every MiB, which says where it lies and
+which sweep wrote it. It shrinks over a thousand times, so the directory, the number of extents and
+the nodes' indexes are real, and the rates of disks and links are not. `coded_from` is lowered, so
+that such small extents are still cut into stripes.
 """
 
 import argparse
@@ -31,6 +36,9 @@ PIECES_IN_SLAB = 256
 SLAB_BYTES = 4 * PIECE * PIECES_IN_SLAB
 STAMP_EVERY = 1 << 18
 FILLER = 0x3FC00000  # 1.5 as a float.
+NAME = "field"
+# The sweep whose stamps each phase reads, and that whose stamps it writes.
+PHASES = {"write": (None, 1), "sweep": (1, 2), "check": (2, None)}
 SETTLES_WITHIN_S = 3600
 SETTINGS = ["repair_grace_s=1", "coded_from=8KiB"]
 
@@ -41,21 +49,35 @@ def stamps(slab: int, piece: int, sweep: int) -> np.ndarray:
     return (np.arange(first, first + count, dtype="u4") << 2) + sweep
 
 
-def work(pool_dir: str, node: int, slabs: range, reads: int | None, writes: int | None) -> None:
+def work(
+    pool_dir: str | None, node: int | None, slabs: range, reads: int | None, writes: int | None
+) -> None:
     """Checks some slabs for the stamps of the sweep `reads`, and gives them those of `writes`."""
-    array = saltpan.connect(pool_dir, node=node).open("field")
-    values = np.full(PIECE, FILLER, "u4")
+    array = saltpan.connect(pool_dir, node=node).open(NAME)
+    values, found = np.full(PIECE, FILLER, "u4"), np.empty(PIECE, "u4")
     for slab in slabs:
-        declare = array.write if reads is None else array.read if writes is None else array.update
-        with declare(slab).copying() as transaction:
-            for piece in range(PIECES_IN_SLAB):
-                if reads is not None:
-                    transaction.read_into(values, start=piece * PIECE)
-                    assert np.array_equal(values[::STAMP_EVERY], stamps(slab, piece, reads))
-                    assert (values[1::1021] != FILLER).sum() == 0
-                if writes is not None:
+        if reads is not None:
+            due = [stamps(slab, piece, reads) for piece in range(PIECES_IN_SLAB)]
+            assert np.array_equal(array[slab, :, ::STAMP_EVERY], due)
+            piece = slab % PIECES_IN_SLAB
+            values[::STAMP_EVERY], found[:] = due[piece], array[slab, piece]
+            assert np.array_equal(found, values)
+        if writes is not None:
+            with array.write(slab).copying() as transaction:
+                for piece in range(PIECES_IN_SLAB):
                     values[::STAMP_EVERY] = stamps(slab, piece, writes)
                     transaction.write_from(values, start=piece * PIECE)
+
+
+def work_alone(phase: str, share: str, slabs: int) -> None:
+    """One machine's share of a phase, on its own node. Each phase gives it other slabs."""
+    started, (place, count) = time.monotonic(), map(int, share.split("/"))
+    if phase == "create":
+        saltpan.connect().create(NAME, (slabs, PIECES_IN_SLAB, PIECE), "u4")
+    else:
+        first = (place + list(PHASES).index(phase)) % count
+        work(None, None, range(first, slabs, count), *PHASES[phase])
+    print(json.dumps({"phase": phase, "seconds": round(time.monotonic() - started, 1)}))
 
 
 class Run:
@@ -114,8 +136,13 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=10)
     parser.add_argument("--dir", default="/var/tmp", help="where to make the pool")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--phase", choices=["create", *PHASES], help="only this, on this machine")
+    parser.add_argument("--share", default="0/1", metavar="K/N", help="the Kth of N, from 0")
     args = parser.parse_args()
     nodes, slabs = list(range(args.nodes)), max(1, round(args.tb * 1e12 / SLAB_BYTES))
+    if args.phase:
+        work_alone(args.phase, args.share, slabs)
+        return
     settings = [word for it in [*SETTINGS, *args.set] for word in ("--set", it)]
 
     def is_healthy(status: Any) -> bool:
@@ -126,11 +153,11 @@ def main() -> None:
         try:
             run.command("up", "--nodes", args.nodes, "--memory", "1GiB", *settings)
             shape = (slabs, PIECES_IN_SLAB, PIECE)
-            saltpan.connect(run.pool_dir, node=0).create("field", shape, "u4")
+            saltpan.connect(run.pool_dir, node=0).create(NAME, shape, "u4")
             run.report("start", is_healthy)
-            run.on_nodes(nodes, None, 1)
+            run.on_nodes(nodes, *PHASES["write"])
             run.report("write")
-            run.on_nodes(nodes[::-1], 1, 2)
+            run.on_nodes(nodes[::-1], *PHASES["sweep"])
             run.report("sweep")
             run.command("down")
             run.command("up")
@@ -147,7 +174,7 @@ def main() -> None:
                     and not any(it["held_bytes"][str(victim["id"])] for victim in victims)
                 ),
             )
-            run.on_nodes(nodes, 2, None)
+            run.on_nodes(nodes, *PHASES["check"])
             run.report("check")
         finally:
             run.command("down")
