@@ -60,6 +60,7 @@ mod service;
 mod session;
 mod signals;
 mod slot_pairs;
+mod small_reads;
 pub mod spill;
 mod transaction;
 mod trap;

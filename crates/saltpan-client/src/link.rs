@@ -21,6 +21,7 @@ use saltpan_proto::local::{Call, Handle, Reply, ToNode, ToProgram};
 use crate::descriptor::PrivateFd;
 use crate::interrupt::WaitLimit;
 use crate::memory::{CopyShare, Memory, Want};
+use crate::small_reads::MailboxEnd;
 use crate::wire::{self, Inbox, unexpected};
 use crate::{
     Error, NodeId, PoolId, Result, background, deferring_signals, lock, restart_wait, system_error,
@@ -51,6 +52,8 @@ pub(crate) struct Link {
     pub(crate) node: NodeId,
     pub(crate) peer: Peer,
     pub(crate) memory: Arc<Memory>,
+    /// Absent if the program had no descriptor to spare for it.
+    pub(crate) mailbox: Option<MailboxEnd>,
     /// Called whenever unused memory is handed back.
     pub(crate) on_tick: OnceLock<fn(&Link)>,
     /// Called when a transaction has bytes to take back. It must not block.
@@ -113,16 +116,18 @@ impl Link {
         let Reply::Welcome { pool, node, memory_bytes, allowance } = greeted.welcome else {
             return Err(unexpected(&greeted.welcome));
         };
-        let [cache, workspace] = <[_; 2]>::try_from(greeted.descriptors).map_err(|_| {
+        let mut descriptors = greeted.descriptors.into_iter();
+        let (cache, workspace) = descriptors.next().zip(descriptors.next()).ok_or_else(|| {
             Error::unavailable("the node's shared memory did not arrive; check `ulimit -n`")
         })?;
+        let mailbox = descriptors.next().and_then(MailboxEnd::map);
         let adopt = |descriptor| {
             PrivateFd::open(|| Ok(descriptor))
                 .map_err(|error| system_error("keep the node's shared memory", error))
         };
         let memory = Memory::new([adopt(cache)?, adopt(workspace)?], memory_bytes, allowance)?;
         let peer = Peer { socket, pool, memory_bytes, restart_wait: restart_wait::configured()? };
-        Self::new(greeted.socket, greeted.inbox, node, peer, memory)
+        Self::new(greeted.socket, greeted.inbox, node, peer, (memory, mailbox))
     }
 
     pub(crate) fn start_serving(self: &Arc<Self>) -> Result<()> {
@@ -137,7 +142,7 @@ impl Link {
         inbox: Inbox,
         node: NodeId,
         peer: Peer,
-        memory: Arc<Memory>,
+        (memory, mailbox): (Arc<Memory>, Option<MailboxEnd>),
     ) -> Result<Arc<Self>> {
         let failed = |error| system_error("watch the node's socket", error);
         let epoll = PrivateFd::open(|| epoll::create(CreateFlags::CLOEXEC)).map_err(failed)?;
@@ -155,6 +160,7 @@ impl Link {
             node,
             peer,
             memory,
+            mailbox,
             on_tick: OnceLock::new(),
             on_stranded: OnceLock::new(),
             socket,

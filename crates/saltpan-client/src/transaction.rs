@@ -27,7 +27,7 @@ use crate::view_spec::{InitialBytes, ViewSpec};
 use crate::wire::unexpected;
 use crate::{
     ArrayId, Committed, Declared, Error, ErrorKind, Hints, Intent, NodeId, Opened, Result,
-    Revision, TxnId, Version, View, copy, forecast, lock,
+    Revision, TxnId, Version, View, copy, forecast, lock, small_reads,
 };
 
 /// An end call is promised to take under 10 s. The rest is for a busy machine to wake the caller.
@@ -200,7 +200,8 @@ impl Transaction {
             Some(view) if range.intent.writes() => view.read(packed_offset, out),
             _ => {
                 range.check_readable(packed_offset..packed_offset + out.len() as u64)?;
-                open.reading(range, |remote, _| copy::read(remote, packed_offset, out))
+                let read = if range.intent.writes() { copy::read } else { small_reads::read };
+                open.reading(range, |remote, _| read(remote, packed_offset, out))
             }
         };
         read.inspect_err(|error| Complaint::Read.make_about(error))

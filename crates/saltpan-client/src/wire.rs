@@ -73,7 +73,7 @@ impl Inbox {
         socket: &PrivateFd,
         descriptors: &mut Vec<OwnedFd>,
     ) -> io::Result<()> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
         let mut control = RecvAncillaryBuffer::new(&mut space);
         let mut chunk = [0; 256];
         let flags = RecvFlags::DONTWAIT | RecvFlags::CMSG_CLOEXEC;

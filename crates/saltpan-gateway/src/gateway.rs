@@ -15,6 +15,7 @@ use crate::governor::Governor;
 use crate::jobs::Jobs;
 use crate::programs::Programs;
 use crate::session::inheritance::Inheritable;
+use crate::session::mailboxes::Watcher;
 use crate::session::restart::{Restart, SavedSessions};
 use crate::teams::Teams;
 use crate::tiers::Tiers;
@@ -34,6 +35,7 @@ pub(crate) struct Gateway {
     pub restart: Restart,
     pub account: Arc<Account>,
     pub governor: Governor,
+    pub watcher: Watcher,
 }
 
 impl Gateway {
@@ -47,6 +49,7 @@ impl Gateway {
         let programs = Arc::new(Programs::new(config.memory_bytes, engine.most_unsent_bytes()));
         let governor = Governor::start(&config, engine.clone(), blocks.clone(), programs.clone())?;
         let tiers = Tiers::start(&engine, &blocks, &config)?;
+        let watcher = Watcher::start(host.metrics())?;
         let (unclaimed, saved) = take_over();
         let restart = Restart::new(&engine, unclaimed, &saved);
         let teams = Teams::start(&engine, config.memory_bytes);
@@ -71,6 +74,7 @@ impl Gateway {
             restart,
             account,
             governor,
+            watcher,
         })
     }
 }

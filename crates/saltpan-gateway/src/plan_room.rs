@@ -6,12 +6,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use saltpan_engine::{Plan, Transaction};
-use saltpan_proto::Result;
+use saltpan_engine::{Plan, Planning, Transaction};
+use saltpan_proto::{Error, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A read may list so many pieces without taking room.
-pub(crate) const FREE_PIECES: usize = 2048;
+const FREE_PIECES: usize = 2048;
 /// A plan that does not fit is made again, with this many times the room.
 const GROWTH: usize = 8;
 /// About what a piece takes.
@@ -54,7 +54,12 @@ impl PlanRoom {
 
     /// For a read that keeps many plans at once.
     pub fn for_many(&self) -> ManyPlans<'_> {
-        ManyPlans { room: self, pieces_left: FREE_PIECES, held: None }
+        ManyPlans { room: self, pieces_left: FREE_PIECES, held: None, may_wait: true }
+    }
+
+    /// Likewise, but a plan fails if it would need room, or a part of the map that is not cached.
+    pub fn for_known(&self) -> ManyPlans<'_> {
+        ManyPlans { may_wait: false, ..self.for_many() }
     }
 
     fn limit(&self, pieces: usize) -> usize {
@@ -71,6 +76,7 @@ pub(crate) struct ManyPlans<'a> {
     room: &'a PlanRoom,
     pieces_left: usize,
     held: Held,
+    may_wait: bool,
 }
 
 impl ManyPlans<'_> {
@@ -83,14 +89,27 @@ impl ManyPlans<'_> {
     ) -> Result<Plan> {
         if self.held.is_none() {
             // The read's turn covers a piece for each of its runs.
-            let most_pieces = self.pieces_left + 1;
-            if let Some(plan) = txn.plan_within(range, packed.clone(), most_pieces).await? {
+            let planning = Planning { most_pieces: self.pieces_left + 1, may_ask: self.may_wait };
+            if let Some(plan) = txn.plan_by(range, packed.clone(), planning).await? {
                 self.pieces_left -= plan.pieces().saturating_sub(1);
                 return Ok(plan);
+            } else if !self.may_wait {
+                return Err(Error::unavailable("the plan would need room"));
             }
             self.held = self.room.take(self.room.most_pieces).await;
         }
         txn.plan(range, packed).await
+    }
+
+    /// A plan that needs no room.
+    pub async fn plan_if_small(
+        &self,
+        txn: &Transaction,
+        range: usize,
+        packed: Range<u64>,
+    ) -> Result<Option<Plan>> {
+        let planning = Planning { most_pieces: FREE_PIECES, may_ask: self.may_wait };
+        txn.plan_by(range, packed, planning).await
     }
 
     /// A plan that is only looked at. Nothing if it would have to wait for room.
@@ -101,8 +120,8 @@ impl ManyPlans<'_> {
         packed: Range<u64>,
     ) -> Result<Option<Plan>> {
         let mut pieces = FREE_PIECES;
-        let mut plan = txn.plan_within(range, packed.clone(), pieces).await?;
-        while plan.is_none() {
+        let mut plan = self.plan_if_small(txn, range, packed.clone()).await?;
+        while plan.is_none() && self.may_wait {
             pieces = self.room.most_pieces.min(pieces * GROWTH);
             let Ok(_held) = self.room.free_pieces.try_acquire_many(pieces as u32) else { break };
             plan = txn.plan_within(range, packed.clone(), self.room.limit(pieces)).await?;

@@ -11,12 +11,15 @@
 //!   bytes out before it checksums them, so a late store can never make a saved copy disagree with
 //!   its checksum.
 //!
+//! A third descriptor is the connection's [mailbox](crate::mailbox).
+//!
 //! A range's bytes are addressed by *packed* offset: see [`Selection`]. Memory is the node's to
 //! share out: a program holds no more slots, of both kinds together, than its allowance.
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::archiving;
@@ -64,6 +67,9 @@ pub const UNASKED_SLOTS: u32 = 4;
 
 /// The most blocks in one [`Call::PinCached`].
 pub const MAX_BLOCKS_OF_CALL: u64 = 64;
+
+/// The most bytes in one [`Call::Read`].
+pub const MAX_READ_BYTES: usize = 4 << 10;
 
 /// The most runs in one [`Call::Gather`] or [`Call::Scatter`].
 pub const MAX_RUNS_OF_CALL: usize = 256;
@@ -349,6 +355,9 @@ pub enum Call {
     Histories { arrays: Vec<ArrayId> },
     /// Answers `Schedules`, from after this one.
     Schedules { after: Option<ScheduleKey> },
+    /// Up to [`MAX_READ_BYTES`] of one block of a read-only range. If it `knocks`, more are about to follow,
+    /// and the node watches the [mailbox](crate::mailbox) if these were in memory. Answers `Read`.
+    Read { range: RangeRef, packed: Range<u64>, knocks: bool },
 }
 
 /// When a program will read a block that it pins.
@@ -419,7 +428,7 @@ pub enum ToProgram {
 /// The answer to a [`Call`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// Comes with two descriptors: the cache, then the workspace.
+    /// Comes with three descriptors: the cache, the workspace and the mailbox.
     Welcome {
         pool: PoolId,
         node: NodeId,
@@ -497,4 +506,8 @@ pub enum Reply {
     Archiving(archiving::Progress),
     Histories(Vec<Result<History>>),
     Schedules(Page<ScheduleInfo>),
+    Read {
+        bytes: Bytes,
+        was_in_memory: bool,
+    },
 }

@@ -291,7 +291,19 @@ impl ArrayMap {
         }
     }
 
-    fn cached(&self, offset: u64) -> Option<Page> {
+    /// A locator that knows the `needed` series, if none must be fetched.
+    pub(super) fn cached_locator(&self, needed: &mut Vec<SeriesId>) -> Option<Locator> {
+        let (Directory { host, series, .. }, mut locator) = (&self.directory, Locator::default());
+        needed.sort_unstable();
+        needed.dedup();
+        for &id in needed.iter().filter(|id| !id.is_virtual()) {
+            locator.series.insert(id, series.get(id, host.now())?);
+        }
+        Some(locator)
+    }
+
+    /// A page that covers this offset, if none must be fetched.
+    pub(super) fn cached(&self, offset: u64) -> Option<Page> {
         let find = |slices: &Mutex<Slices>| slices.lock().get(self.changed, offset);
         find(&self.shared).or_else(|| find(&self.own))
     }

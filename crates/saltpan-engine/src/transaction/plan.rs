@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 use ring::digest::{Context, SHA256};
-use saltpan_proto::{ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Tile, Version};
+use saltpan_proto::{Error, ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, Tile, Version};
 
 use super::map_page::{Entry, Page};
 use super::open_extent::OpenExtent;
@@ -26,6 +26,20 @@ const MAX_OUTLINED_PARTS: usize = 64;
 /// fetched beyond it, or every one of them would ask the directory twice.
 const SHORT_RANGE_BYTES: u64 = 16 << 20;
 const MAP_AHEAD_BYTES: u64 = 1 << 30;
+
+/// How far the making of a plan may go.
+#[derive(Clone, Copy)]
+pub struct Planning {
+    /// It gives up once the plan has more.
+    pub most_pieces: usize,
+    /// If not, it fails where this node does not know the map, and sends nothing.
+    pub may_ask: bool,
+}
+
+impl Planning {
+    /// Without a limit.
+    pub const WHOLE: Self = Self { most_pieces: usize::MAX, may_ask: true };
+}
 
 /// What some packed offsets of a range stood for when they were planned.
 #[derive(Clone)]
@@ -288,8 +302,9 @@ impl Plan {
         map: &ArrayMap,
         version: Version,
         packed: Range<u64>,
-        most_pieces: usize,
+        Planning { most_pieces, may_ask }: Planning,
     ) -> Result<()> {
+        let unknown = || Error::unavailable("this node does not know that part of the map");
         let range = self.range.clone();
         let selection = &range.selection;
         self.push_unwritten(packed.clone());
@@ -302,7 +317,11 @@ impl Plan {
                 return Ok(());
             }
             let span = selection.span_of(next..packed.end);
-            let page = map.page(version, span.clone(), limit).await?;
+            let page = match map.cached(span.start) {
+                Some(page) => page,
+                None if may_ask => Box::pin(map.page(version, span.clone(), limit)).await?,
+                None => return Err(unknown()),
+            };
             let planned = |bytes: Range<u64>| {
                 let picked = selection.packed_within(bytes);
                 picked.start.max(next)..picked.end.min(packed.end)
@@ -314,11 +333,15 @@ impl Plan {
             let entries = page.entries_in(span.clone()).map(|it| (planned(it.bytes.clone()), it));
             let entries: Vec<_> = entries.filter(|(packed, _)| !packed.is_empty()).collect();
             let needed = tiles.iter().filter_map(|(tile, _)| tile.source.series());
-            let needed = needed.chain(entries.iter().map(|(_, entry)| entry.series)).collect();
+            let mut needed = needed.chain(entries.iter().map(|(_, entry)| entry.series)).collect();
             // The next point is unlikely to lie in any one short entry.
             let least_bytes = if span.end - span.start <= FRAME_BYTES { FRAME_BYTES } else { 0 };
             let ahead = (&page, span.end..selection.span().end, least_bytes);
-            let mut locator = map.locator(version, needed, ahead).await?;
+            let mut locator = match map.cached_locator(&mut needed) {
+                Some(locator) => locator,
+                None if may_ask => Box::pin(map.locator(version, needed, ahead)).await?,
+                None => return Err(unknown()),
+            };
             for tile in tiles {
                 locator.split_tile(page.grid(), tile, &mut self.tiles)?;
                 pacer.count_tile().await;

@@ -98,6 +98,7 @@ pub(super) fn start(
             reading::pin(shared, range, block, wish)
         }
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
+        Call::Read { range, packed, knocks } => reading::read(shared, range, packed, knocks),
         Call::Locate { range, from } => reading::locate(shared, range, from),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
         Call::Gather { range, packed, slot } => reading::gather(shared, range, packed, slot),

@@ -53,6 +53,14 @@ impl Endings {
         on_thread(&self.freeing, move || drop(last)).await;
     }
 
+    /// Does other work that the user can make as slow.
+    pub(super) async fn on_users_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        on_thread(&self.freeing, work).await
+    }
+
     /// Hangs up, and keeps the `charge` until the kernel holds nothing of the node's. A program that has
     /// read everything sees the end only after that, so it has room to connect again.
     ///

@@ -12,6 +12,7 @@ mod dispatcher;
 pub(crate) mod ending;
 mod external;
 pub(crate) mod inheritance;
+pub(crate) mod mailboxes;
 mod mapped;
 mod merging;
 mod passing;
@@ -45,6 +46,7 @@ use self::receiver::{Incoming, Receiver};
 use self::state::Session;
 use crate::admission::Term;
 use crate::gateway::Gateway;
+use crate::shared_memory::MappedMailbox;
 
 /// What the kernel keeps for a program that does not read is charged to the node. It doubles this.
 const SEND_BUFFER_BYTES: usize = 32 << 10;
@@ -144,8 +146,10 @@ async fn greet(
                 allowance: session.allowance(),
             };
             let cache = session.arena.open_read_only()?;
-            let descriptors = [cache.as_fd(), session.workspace.descriptor()];
+            let mailbox = MappedMailbox::create()?;
+            let descriptors = [cache.as_fd(), session.workspace.descriptor(), mailbox.as_fd()];
             wire::send(socket, &ToProgram::Reply { id, reply: Ok(welcome) }, &descriptors).await?;
+            session.mailbox.keep(mailbox);
             Ok(Some(session))
         }
         Err(error) => reject_connection(socket, id, error).await,

@@ -7,16 +7,16 @@ use std::time::Duration;
 use futures::FutureExt;
 use saltpan_engine::Urgency;
 use saltpan_memory::{Direction, Priority};
-use saltpan_proto::local::{MAX_BLOCKS_OF_CALL, RangeRef, Reply};
+use saltpan_proto::local::{MAX_BLOCKS_OF_CALL, MAX_READ_BYTES, RangeRef, Reply};
 use saltpan_proto::{Error, Result};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use super::block_read::{BlockRead, no_slot};
 use super::mapped::PendingSlot;
-use super::small_reads;
 use super::state::Session;
 use super::work::Work;
+use super::{mailboxes, small_reads};
 use crate::account::Metric;
 use crate::block_cache::PinnedBlock;
 
@@ -170,6 +170,32 @@ pub(super) fn load(
         session.wait_until_served().await?;
         read.await?.load(&session, &mut slot).await?;
         Ok(Reply::Done)
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn read(
+    session: Arc<Session>,
+    at: RangeRef,
+    packed: Range<u64>,
+    knocks: bool,
+) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    txn.ranges[range].locate(&packed)?;
+    if txn.ranges[range].writable || packed.end - packed.start > MAX_READ_BYTES as u64 {
+        let problem = format!("this call reads up to {MAX_READ_BYTES} bytes, of a read-only range");
+        return Err(Error::bad_value(problem));
+    }
+    let (mut bytes, shared) = (vec![0; (packed.end - packed.start) as usize], txn.clone());
+    let work = async move {
+        let was_in_memory = small_reads::read_in_memory(&session, at, packed.clone(), &mut bytes);
+        if !was_in_memory {
+            let _turn = session.share.loads.acquire().await;
+            Box::pin(small_reads::read(&session, (&shared, range), &[packed], &mut bytes)).await?;
+        } else if knocks {
+            mailboxes::knock(&session);
+        }
+        Ok(Reply::Read { bytes: bytes.into(), was_in_memory })
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }

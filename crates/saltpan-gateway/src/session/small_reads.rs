@@ -8,15 +8,17 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use futures::FutureExt;
 use saltpan_engine::{Encoded, Plan};
 use saltpan_memory::{Access, Key, Owner};
+use saltpan_proto::local::RangeRef;
 use saltpan_proto::{Error, FRAME_BYTES, PAGE_BYTES, Result};
 
 use super::state::Session;
 use super::transaction::OpenTxn;
 use crate::account::Metric;
 use crate::block_cache::PinnedBlock;
-use crate::plan_room::{FREE_PIECES, ManyPlans};
+use crate::plan_room::ManyPlans;
 use crate::tiers::{Found, memory_failure};
 
 /// The bytes that are fetched and cached as one: a frame, or else exactly a run.
@@ -32,16 +34,65 @@ enum Cached {
     Compressed(Encoded),
 }
 
+/// Fills `out` with one run of a read-only range, if that needs no wait, no flash and no other node.
+/// Says whether it has. The run has not been checked.
+pub(super) fn read_in_memory(
+    session: &Session,
+    at: RangeRef,
+    run: Range<u64>,
+    out: &mut [u8],
+) -> bool {
+    let read = async {
+        let (txn, range) = session.transactions.range(at).ok()?;
+        let open = Some(&txn.ranges[range]).filter(|it| !it.writable)?;
+        open.locate(&run).ok()?;
+        let mut room = session.share.plans.for_known();
+        if room.plan(&txn.engine, range, run.clone()).await.ok()?.is_zeros() {
+            session.account.add(Metric::ZeroBytes, out.len() as u64);
+            out.fill(0);
+            return Some(());
+        }
+        let missing = fill_from_memory(session, (&txn, range), &[run], out, &mut room).await;
+        missing.ok()?.is_empty().then_some(())
+    };
+    read.now_or_never().flatten().is_some()
+}
+
 /// Fills `out` with these runs of a range, end to end. Each lies in one block. The caller has waited
 /// for the stores that they must see.
 pub(super) async fn read(
     session: &Session,
     (txn, range): (&OpenTxn, usize),
     runs: &[Range<u64>],
-    mut out: &mut [u8],
+    out: &mut [u8],
 ) -> Result<()> {
-    let open = &txn.ranges[range];
+    let (open, tiers) = (&txn.ranges[range], &session.gateway.tiers);
     let mut room = session.share.plans.for_many();
+    let mut missing = fill_from_memory(session, (txn, range), runs, out, &mut room).await?;
+    let plans: Vec<_> =
+        missing.iter().map(|unit| unit.plan.clone().looking_in(&session.whole_blocks)).collect();
+    let take = |at: usize, fetched| {
+        let Found { encoded, metric, .. } = Found::at_holders(fetched);
+        session.account.add(metric, missing[at].fill_from(&encoded)?);
+        // In a writable range, a run that is fetched is about to change. Its neighbours may not be.
+        let is_wider = missing[at].runs.iter().all(|(_, out)| out.len() < encoded.len());
+        if !open.writable || is_wider {
+            tiers.keep_small(&plans[at], &encoded);
+        }
+        Ok(())
+    };
+    txn.engine.fetch_many(&plans, take).await
+}
+
+/// Gives the units that must be fetched for the rest.
+async fn fill_from_memory<'a>(
+    session: &Session,
+    (txn, range): (&OpenTxn, usize),
+    runs: &[Range<u64>],
+    mut out: &'a mut [u8],
+    room: &mut ManyPlans<'_>,
+) -> Result<Vec<Unit<'a>>> {
+    let open = &txn.ranges[range];
     let (mut units, mut last_block) = (BTreeMap::new(), None);
     // Only sweeps ask for a lone run of several pages.
     let is_swept = !open.writable && matches!(runs, [run] if run.end - run.start > PAGE_BYTES);
@@ -50,7 +101,7 @@ pub(super) async fn read(
         let out = out.split_off_mut(..(run.end - run.start) as usize);
         let out = out.ok_or_else(|| Error::bad_value("the runs do not fit their buffer"))?;
         if last_block.as_ref().is_none_or(|&(last, _)| last != block) {
-            last_block = Some((block, find_block(session, (txn, range), block, &room).await?));
+            last_block = Some((block, find_block(session, (txn, range), block, room).await?));
         }
         let len = out.len() as u64;
         match last_block.as_ref().and_then(|(_, cached)| cached.as_ref()) {
@@ -60,7 +111,7 @@ pub(super) async fn read(
             }
             None => {
                 let run = (run.clone(), is_swept);
-                plan_run(session, (txn, range), run, out, &mut units, &mut room).await?;
+                plan_run(session, (txn, range), run, out, &mut units, room).await?;
                 continue;
             }
         }
@@ -75,19 +126,7 @@ pub(super) async fn read(
             None => missing.push(unit),
         }
     }
-    let plans: Vec<_> =
-        missing.iter().map(|unit| unit.plan.clone().looking_in(&session.whole_blocks)).collect();
-    let take = |at: usize, fetched| {
-        let Found { encoded, metric, .. } = Found::at_holders(fetched);
-        session.account.add(metric, missing[at].fill_from(&encoded)?);
-        // In a writable range, a run that is fetched is about to change. Its neighbours may not be.
-        let is_wider = missing[at].runs.iter().all(|(_, out)| out.len() < encoded.len());
-        if !open.writable || is_wider {
-            tiers.keep_small(&plans[at], &encoded);
-        }
-        Ok(())
-    };
-    txn.engine.fetch_many(&plans, take).await
+    Ok(missing)
 }
 
 async fn find_block(
@@ -140,7 +179,7 @@ async fn plan_run<'a>(
         let aligned = end.saturating_sub(FRAME_BYTES)..end.min(open.grid.len);
         let is_cheap = is_swept || compressed.is_some();
         let frame = compressed.unwrap_or(aligned);
-        let whole = txn.engine.plan_within(range, frame.clone(), FREE_PIECES).await?;
+        let whole = room.plan_if_small(&txn.engine, range, frame.clone()).await?;
         // If some of the frame has been overwritten, its other bytes would take more reads.
         if let Some(whole) = whole.filter(Plan::is_one_run)
             && (is_cheap || session.gateway.tiers.find_in_memory(&whole).is_some())

@@ -16,6 +16,7 @@ use saltpan_proto::{Error, PAGE_BYTES, Result, User};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::{Instant, sleep};
 
+use super::mailboxes::SessionMailbox;
 use super::mapped::MappedSlots;
 use super::passing::PassingSnapshots;
 use super::tickets::Tickets;
@@ -56,6 +57,7 @@ pub(super) struct Session {
     pub attachment: Attachment,
     pub account: Arc<Account>,
     enrolment: OnceLock<(Enrolment, Option<AttemptMember>)>,
+    pub mailbox: SessionMailbox,
     pub mapped: MappedSlots,
     pub tickets: Tickets,
     pub passing: PassingSnapshots,
@@ -104,6 +106,7 @@ impl Session {
             enrolment: OnceLock::new(),
             notices: OnceLock::new(),
             mapped: MappedSlots::new(slots.clone(), most_mapped_bytes),
+            mailbox: SessionMailbox::default(),
             tickets: Tickets::default(),
             passing: PassingSnapshots::default(),
             seat: Seat::default(),

@@ -84,7 +84,7 @@ pub(super) async fn write_all(
     Ok(())
 }
 
-/// Sends one message, with up to two descriptors on its first byte.
+/// Sends one message, with up to three descriptors on its first byte.
 pub(super) async fn send(
     socket: &mut UnixStream,
     message: &ToProgram,
@@ -92,7 +92,7 @@ pub(super) async fn send(
 ) -> io::Result<()> {
     let frame = frame(message);
     let send_start = || {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(3))];
         let mut control = SendAncillaryBuffer::new(&mut space);
         control.push(SendAncillaryMessage::ScmRights(descriptors));
         let parts = [IoSlice::new(&frame[..frame.len().min(MOST_WRITE_BYTES)])];

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::ptr;
 
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
-use saltpan_proto::PAGE_BYTES;
 use saltpan_proto::local::HUGE_PAGE_BYTES;
+use saltpan_proto::{BLOCK_BYTES, PAGE_BYTES};
 
 pub(super) struct Mapping {
     /// Where its addresses start, which are one huge page longer than it.
@@ -53,6 +53,16 @@ impl Mapping {
         assert!(bytes.start <= bytes.end && bytes.end <= self.len, "outside the mapping");
         let start = self.start.wrapping_add(bytes.start as usize);
         ptr::slice_from_raw_parts_mut(start, (bytes.end - bytes.start) as usize)
+    }
+
+    /// Whether some bytes of one block have pages already, so that touching them takes no memory.
+    pub fn is_resident(&self, bytes: Range<u64>) -> bool {
+        let mut all = [0u8; (BLOCK_BYTES / PAGE_BYTES) as usize];
+        let bytes = self.bytes(bytes.start / PAGE_BYTES * PAGE_BYTES..bytes.end);
+        let pages = &mut all[..bytes.len().div_ceil(PAGE_BYTES as usize)];
+        // SAFETY: the bytes are mapped and start on a page, and `pages` has a byte for each page.
+        let is_known = unsafe { libc::mincore(bytes.cast(), bytes.len(), pages.as_mut_ptr()) } == 0;
+        is_known && pages.iter().all(|it| it & 1 == 1)
     }
 
     /// Faults whole pages in with one call. Kernels before 5.14 refuse, and then fault on touch.

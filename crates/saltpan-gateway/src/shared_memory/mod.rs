@@ -2,6 +2,7 @@
 
 mod arena;
 mod huge_slots;
+mod mailbox;
 mod mapping;
 mod passing_pages;
 mod reclaimer;
@@ -15,16 +16,24 @@ use std::os::unix::fs::MetadataExt;
 use rustix::fs::{FallocateFlags, MemfdFlags, Mode, SealFlags};
 
 pub(crate) use arena::{Arena, CacheSlot, Shape};
+pub(crate) use mailbox::MappedMailbox;
 pub(crate) use workspace::{Slot, Workspace};
 
 /// A sparse file in memory. Nobody can change its size, so no access of ours ever faults past its
 /// end; and no other user can open it anew, so a read-only descriptor stays read-only.
 pub(crate) fn create_sealed(name: &str, len: u64) -> io::Result<File> {
+    let file = create_of_fixed_size(name, len)?;
+    rustix::fs::fcntl_add_seals(&file, SealFlags::SEAL)?;
+    Ok(file)
+}
+
+/// Likewise, but more seals can be added.
+fn create_of_fixed_size(name: &str, len: u64) -> io::Result<File> {
     let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
     let file = File::from(rustix::fs::memfd_create(name, flags)?);
     file.set_len(len)?;
     rustix::fs::fchmod(&file, Mode::RUSR)?;
-    rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+    rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW)?;
     Ok(file)
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use saltpan_proto::local::ARENA_BYTES;
-use saltpan_proto::{BLOCK_BYTES, Error, PAGE_BYTES, Result};
+use saltpan_proto::{BLOCK_BYTES, Error, Result};
 
 use super::mapping::Mapping;
 use crate::slots::UserMappings;
@@ -129,11 +129,8 @@ impl Slot {
 
     /// Whether these bytes have pages already, so that touching them takes no memory.
     pub fn is_resident(&self, bytes: Range<u64>) -> bool {
-        let mut pages = [0u8; (BLOCK_BYTES / PAGE_BYTES) as usize];
-        let bytes = self.in_chunk(bytes.start / PAGE_BYTES * PAGE_BYTES..bytes.end);
-        // SAFETY: the bytes are mapped and start on a page, and `pages` has a byte for each page.
-        let is_known = unsafe { libc::mincore(bytes.cast(), bytes.len(), pages.as_mut_ptr()) } == 0;
-        is_known && pages[..bytes.len().div_ceil(PAGE_BYTES as usize)].iter().all(|it| it & 1 == 1)
+        assert!(bytes.end <= BLOCK_BYTES, "outside the slot");
+        self.chunk.is_resident(self.start + bytes.start..self.start + bytes.end)
     }
 
     fn in_chunk(&self, bytes: Range<u64>) -> *mut [u8] {

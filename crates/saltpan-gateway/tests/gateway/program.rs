@@ -68,7 +68,7 @@ impl Program {
             panic!("no descriptors");
         };
         let files: Vec<_> = files.map(File::from).collect();
-        let [cache, workspace] = files.try_into().expect("two descriptors");
+        let [cache, workspace, _mailbox] = files.try_into().expect("three descriptors");
         socket.read_exact(&mut vec![0; u32::from_le_bytes(len) as usize]).expect("a welcome");
         let (thread, early) = Default::default();
         Self { socket, cache, workspace, allowance: 0, thread, early, next_number: 1 }

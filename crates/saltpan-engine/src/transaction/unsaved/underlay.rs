@@ -159,7 +159,7 @@ impl Underlay {
         let (node, Base { opened, map, version, .. }) = (&self.peers.node, &self.base);
         let map = map.as_ref().ok_or_else(|| Error::unavailable("unsaved bytes are missing"))?;
         let mut plan = Plan::new(opened.clone(), packed.clone());
-        plan.push_committed(node, map, *version, packed.clone(), usize::MAX).await?;
+        plan.push_committed(node, map, *version, packed.clone(), crate::Planning::WHOLE).await?;
         let bytes = read::read(node, &plan, &Route::direct(Urgency::Demand)).await?.into_bytes();
         canvas.paint(packed.start, &bytes.ok_or_else(|| Error::unavailable("bytes are damaged"))?);
         Ok(())
