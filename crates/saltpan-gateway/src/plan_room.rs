@@ -54,7 +54,7 @@ impl PlanRoom {
 
     /// For a read that keeps many plans at once.
     pub fn for_many(&self) -> ManyPlans<'_> {
-        ManyPlans { room: self, pieces_left: FREE_PIECES, held: None, may_wait: true }
+        ManyPlans { room: self, pieces_left: FREE_PIECES, held: None, may_wait: true, last: None }
     }
 
     /// Likewise, but a plan fails if it would need room, or a part of the map that is not cached.
@@ -71,12 +71,14 @@ impl PlanRoom {
     }
 }
 
-/// It cannot let go of its plans while it waits, so it takes room only once, and all that it may.
+/// All its plans are of one range. It cannot let go of its plans while it waits, so it takes room only once, and all that it may.
 pub(crate) struct ManyPlans<'a> {
     room: &'a PlanRoom,
     pieces_left: usize,
     held: Held,
     may_wait: bool,
+    /// The last small plan, and its offsets. A tile is often a read's run, its block and its frame at once.
+    last: Option<(Range<u64>, Plan)>,
 }
 
 impl ManyPlans<'_> {
@@ -89,8 +91,8 @@ impl ManyPlans<'_> {
     ) -> Result<Plan> {
         if self.held.is_none() {
             // The read's turn covers a piece for each of its runs.
-            let planning = Planning { most_pieces: self.pieces_left + 1, may_ask: self.may_wait };
-            if let Some(plan) = txn.plan_by(range, packed.clone(), planning).await? {
+            let most_pieces = self.pieces_left + 1;
+            if let Some(plan) = self.plan_within(txn, range, packed.clone(), most_pieces).await? {
                 self.pieces_left -= plan.pieces().saturating_sub(1);
                 return Ok(plan);
             } else if !self.may_wait {
@@ -98,23 +100,38 @@ impl ManyPlans<'_> {
             }
             self.held = self.room.take(self.room.most_pieces).await;
         }
-        txn.plan(range, packed).await
+        Box::pin(txn.plan(range, packed)).await
     }
 
     /// A plan that needs no room.
     pub async fn plan_if_small(
-        &self,
+        &mut self,
         txn: &Transaction,
         range: usize,
         packed: Range<u64>,
     ) -> Result<Option<Plan>> {
-        let planning = Planning { most_pieces: FREE_PIECES, may_ask: self.may_wait };
-        txn.plan_by(range, packed, planning).await
+        self.plan_within(txn, range, packed, FREE_PIECES).await
+    }
+
+    async fn plan_within(
+        &mut self,
+        txn: &Transaction,
+        range: usize,
+        packed: Range<u64>,
+        most_pieces: usize,
+    ) -> Result<Option<Plan>> {
+        if let Some((_, plan)) = self.last.as_ref().filter(|(last, _)| *last == packed) {
+            return Ok(Some(plan.clone()));
+        }
+        let planning = Planning { most_pieces, may_ask: self.may_wait };
+        let plan = txn.plan_by(range, packed.clone(), planning).await?;
+        self.last = plan.as_ref().filter(|it| it.pieces() <= 1).map(|it| (packed, it.clone()));
+        Ok(plan)
     }
 
     /// A plan that is only looked at. Nothing if it would have to wait for room.
     pub async fn try_plan(
-        &self,
+        &mut self,
         txn: &Transaction,
         range: usize,
         packed: Range<u64>,
@@ -124,7 +141,7 @@ impl ManyPlans<'_> {
         while plan.is_none() && self.may_wait {
             pieces = self.room.most_pieces.min(pieces * GROWTH);
             let Ok(_held) = self.room.free_pieces.try_acquire_many(pieces as u32) else { break };
-            plan = txn.plan_within(range, packed.clone(), self.room.limit(pieces)).await?;
+            plan = self.plan_within(txn, range, packed.clone(), self.room.limit(pieces)).await?;
         }
         Ok(plan)
     }

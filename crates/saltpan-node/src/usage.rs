@@ -27,7 +27,9 @@ pub async fn watch(metrics: Metrics, memory_bytes: u64, is_large_node: bool) {
             counter.set(used.as_micros() as u64);
         }
         let bytes = directory.get();
-        allocator::set_packing(is_large_node && bytes > LEAST_PACKED_BYTES);
+        if is_large_node && bytes > LEAST_PACKED_BYTES {
+            allocator::start_packing();
+        }
         peak_bytes = bytes.max(peak_bytes);
         if peak_bytes - bytes > LEAST_TRIMMED_BYTES.max(peak_bytes / 4)
             || anonymous_bytes().is_some_and(|it| it > memory_bytes / 2)

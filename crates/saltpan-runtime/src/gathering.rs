@@ -36,6 +36,11 @@ impl<K: Ord, Q, A> Gathering<K, Q, A> {
         self.0.lock().get(&key).map_or(0, VecDeque::len)
     }
 
+    /// How many of a key's requests are of some kind.
+    pub fn count(&self, key: K, is_counted: impl Fn(&Q) -> bool) -> usize {
+        self.0.lock().get(&key).into_iter().flatten().filter(|(it, _)| is_counted(it)).count()
+    }
+
     /// All of a key's requests. Its task goes on.
     pub fn take_all(&self, key: K) -> VecDeque<Waiter<Q, A>> {
         self.0.lock().get_mut(&key).map(std::mem::take).unwrap_or_default()

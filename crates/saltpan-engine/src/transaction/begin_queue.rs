@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use saltpan_consensus::{Freshness, on_behalf_of};
-use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query};
+use saltpan_proto::directory::{Answer, BeginQuery, Begun, MAX_JOINT_TXNS, Query};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Declared, Error, Result, Version};
 use saltpan_runtime::Gathering;
@@ -26,6 +26,9 @@ const MAX_GATHERED_RANGES: usize = 8192;
 const MAX_QUESTION_RANGES: usize = 1024;
 /// A follower answers for hulls that stand for this many times the least size of a cohort, in ranges.
 const MORE_RANGES_FOR_FOLLOWER: usize = 4;
+
+/// A question waits for other ranks for at most so many times [`LOOK_SOON`].
+const MOST_LOOKS: usize = 30;
 
 /// The locks of some transactions.
 #[derive(Clone, Copy)]
@@ -91,7 +94,11 @@ async fn send_questions(node: Arc<Node>, key: Key, peers: usize) {
         sleep(LOOK_SOON).await;
     }
     let weigh = |it: &Waiting| it.query.ranges.len().max(1);
-    while let Some(group) = queue.next_group(key, MAX_GATHERED_RANGES, weigh) {
+    loop {
+        if key.1.is_none() {
+            await_other_ranks(&node, key).await;
+        }
+        let Some(group) = queue.next_group(key, MAX_GATHERED_RANGES, weigh) else { return };
         let (sharing, alone): (Vec<_>, Vec<_>) = group.into_iter().partition(|it| it.0.may_share);
         let (queries, mut responders): (Vec<_>, Responders) =
             sharing.into_iter().map(|(it, responder)| (it.query, Some(responder))).unzip();
@@ -111,6 +118,21 @@ async fn send_questions(node: Arc<Node>, key: Key, peers: usize) {
                 break;
             }
         }
+    }
+}
+
+/// Waits while begins of several ranges each keep coming, as when a job's ranks read a step back. They
+/// would otherwise make a question for each round trip, and each with the same mosaics in its answer.
+async fn await_other_ranks(node: &Node, key: Key) {
+    let (queue, least_ranges) = (&node.begins.0, node.config.least_packed_ranges / 2);
+    let count = || queue.count(key, |it| it.may_share && it.query.ranges.len() >= least_ranges);
+    let mut last = 1;
+    for _ in 0..MOST_LOOKS {
+        let arrived = count();
+        if arrived <= std::mem::replace(&mut last, arrived) || arrived >= MAX_JOINT_TXNS {
+            return;
+        }
+        sleep(LOOK_SOON).await;
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness, Timeout};
@@ -14,6 +14,7 @@ use saltpan_runtime::{Counter, Host};
 use super::locator::Locator;
 use super::map_page::Page;
 use super::map_slices::Slices;
+use super::shared_reads::SharedReads;
 use crate::calls::{COLLECTED, KEEP_TRYING_FOR, unexpected};
 use crate::shards::series_cache::SeriesCache;
 
@@ -27,6 +28,7 @@ const SERIES_AHEAD: usize = 256;
 pub(crate) struct MapCache {
     arrays: BTreeMap<ArrayId, Cached>,
     clock: u64,
+    shared_reads: Weak<SharedReads>,
     directory: Directory,
 }
 
@@ -61,7 +63,7 @@ impl MapCache {
             pages_fetched,
             max_pieces,
         };
-        Self { arrays: BTreeMap::new(), clock: 0, directory }
+        Self { arrays: BTreeMap::new(), clock: 0, shared_reads: Weak::new(), directory }
     }
 
     pub(super) fn cached_version(&self, array: ArrayId) -> Option<Version> {
@@ -111,8 +113,13 @@ impl MapCache {
     }
 
     /// A map that is not shared, and that starts with one page.
-    pub(super) fn private_from(&self, array: ArrayId, page: Option<MapPage>) -> Arc<ArrayMap> {
+    pub(super) fn private_from(&mut self, array: ArrayId, page: Option<MapPage>) -> Arc<ArrayMap> {
         let map = self.private(array);
+        if page.as_ref().is_some_and(|page| page.is_boxed) {
+            let reads =
+                map.shared_reads.get_or_init(|| self.shared_reads.upgrade().unwrap_or_default());
+            self.shared_reads = Arc::downgrade(reads);
+        }
         page.into_iter().filter(|it| it.more_tiles.is_none()).for_each(|it| drop(map.insert(it)));
         map
     }
@@ -152,6 +159,8 @@ pub(crate) struct ArrayMap {
     /// So that readers who miss the same page ask for it once. Holds how many bytes the last page
     /// that was cut short covered.
     fetching: tokio::sync::Mutex<u64>,
+    /// Set if it is of a range among many tiles.
+    pub(super) shared_reads: OnceLock<Arc<SharedReads>>,
 }
 
 impl ArrayMap {
@@ -162,7 +171,15 @@ impl ArrayMap {
         directory: Directory,
     ) -> Arc<Self> {
         let own = Slices::new(changed, directory.max_pieces).into();
-        Arc::new(Self { array, changed, directory, shared, own, fetching: 0.into() })
+        Arc::new(Self {
+            array,
+            changed,
+            directory,
+            shared,
+            own,
+            fetching: 0.into(),
+            shared_reads: OnceLock::new(),
+        })
     }
 
     pub fn array(&self) -> ArrayId {

@@ -6,7 +6,7 @@
 
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rangemap::RangeSet;
 use ring::digest::{Context, SHA256};
@@ -15,6 +15,7 @@ use saltpan_proto::{Error, ExtentId, FRAME_BYTES, Grid, Opened, Result, Source, 
 use super::map_page::{Entry, Page};
 use super::open_extent::OpenExtent;
 use super::pacer::Pacer;
+use super::shared_reads::SharedReads;
 use super::unsaved::Underlay;
 use super::write_set::Written;
 use super::{ArrayMap, CachedBlocks, Layer, Locator, TilePart};
@@ -54,6 +55,7 @@ pub struct Plan {
     unwritten: RangeSet<u64>,
     /// Where a read looks before it asks the holders.
     pub(super) cached_blocks: Option<Arc<dyn CachedBlocks>>,
+    pub(super) shared_reads: Weak<SharedReads>,
 }
 
 #[derive(Clone)]
@@ -124,8 +126,8 @@ impl Hasher for KeyHasher {
 
 impl Plan {
     pub(super) fn new(range: Arc<Opened>, packed: Range<u64>) -> Self {
-        let (parts, tiles, unwritten) = Default::default();
-        Self { range, packed, parts, tiles, unwritten, cached_blocks: None }
+        let (parts, tiles, unwritten, shared_reads) = Default::default();
+        Self { range, packed, parts, tiles, unwritten, cached_blocks: None, shared_reads }
     }
 
     /// Equal keys mean equal bytes, on any node and for ever. A block that a transaction wrote has
@@ -308,6 +310,7 @@ impl Plan {
         let range = self.range.clone();
         let selection = &range.selection;
         self.push_unwritten(packed.clone());
+        self.shared_reads = map.shared_reads.get().map(Arc::downgrade).unwrap_or_default();
         let Range { start, end } = selection.span();
         let ahead_bytes = if end - start <= SHORT_RANGE_BYTES { MAP_AHEAD_BYTES } else { 0 };
         let limit = end.saturating_add(ahead_bytes).min(range.array.spec.bytes().max(end));

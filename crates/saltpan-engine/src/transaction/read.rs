@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     BLOCK_BYTES, Error, ErrorKind, FRAME_BYTES, Grid, Result, Selection, SeriesId,
@@ -216,7 +216,7 @@ async fn add_tiles(
         {
             fetching_bytes += window.bytes.end - window.bytes.start;
             fetches.push(async move {
-                (fetch(node, location, window.bytes.clone(), route).await, window)
+                (fetch_committed(node, plan, location, window.bytes.clone(), route).await, window)
             });
         }
         let Some((fetched, window)) = fetches.next().await else { return Ok(()) };
@@ -280,6 +280,21 @@ fn windows_of<'a>(plan: &'a Plan, part: &'a Part) -> impl Iterator<Item = PartRe
     })
 }
 
+async fn fetch_committed(
+    node: &Arc<Node>,
+    plan: &Plan,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+    route: &Route<'_>,
+) -> Result<Encoded, FetchError> {
+    if let Some(shared) = plan.shared_reads.upgrade()
+        && let Some(found) = shared.get(node, location, bytes.clone(), (route, plan.len())).await
+    {
+        return Ok(found);
+    }
+    fetch(node, location, bytes, route).boxed().await
+}
+
 async fn fetch_window(
     node: &Arc<Node>,
     window: &PartRead<'_>,
@@ -290,7 +305,9 @@ async fn fetch_window(
         return Ok(cached);
     }
     let fetched = match &window.part.origin {
-        Origin::Committed(location) => fetch(node, location, window.bytes.clone(), route).await,
+        Origin::Committed(location) => {
+            fetch_committed(node, window.plan, location, window.bytes.clone(), route).await
+        }
         Origin::Own(extent) => extent.read(window.bytes.clone(), route).await,
         Origin::Unsaved(underlay) => underlay.fetch(window.bytes.clone()).await,
     };

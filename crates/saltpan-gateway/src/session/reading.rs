@@ -188,11 +188,10 @@ pub(super) fn read(
     }
     let (mut bytes, shared) = (vec![0; (packed.end - packed.start) as usize], txn.clone());
     let work = async move {
-        let was_in_memory = small_reads::read_in_memory(&session, at, packed.clone(), &mut bytes);
-        if !was_in_memory {
-            let _turn = session.share.loads.acquire().await;
-            Box::pin(small_reads::read(&session, (&shared, range), &[packed], &mut bytes)).await?;
-        } else if knocks {
+        let _turn = session.share.loads.acquire().await;
+        let was_in_memory =
+            small_reads::read_run(&session, (&shared, range), packed, &mut bytes).await?;
+        if knocks && was_in_memory {
             mailboxes::knock(&session);
         }
         Ok(Reply::Read { bytes: bytes.into(), was_in_memory })

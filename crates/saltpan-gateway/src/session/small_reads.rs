@@ -47,15 +47,25 @@ pub(super) fn read_in_memory(
         let open = Some(&txn.ranges[range]).filter(|it| !it.writable)?;
         open.locate(&run).ok()?;
         let mut room = session.share.plans.for_known();
-        if room.plan(&txn.engine, range, run.clone()).await.ok()?.is_zeros() {
-            session.account.add(Metric::ZeroBytes, out.len() as u64);
-            out.fill(0);
-            return Some(());
-        }
-        let missing = fill_from_memory(session, (&txn, range), &[run], out, &mut room).await;
+        let missing = fill_run_from_memory(session, (&txn, range), run, out, &mut room).await;
         missing.ok()?.is_empty().then_some(())
     };
     read.now_or_never().flatten().is_some()
+}
+
+/// Fills `out` with one run of a read-only range, and says whether it was all in memory.
+pub(super) async fn read_run(
+    session: &Session,
+    (txn, range): (&OpenTxn, usize),
+    run: Range<u64>,
+    out: &mut [u8],
+) -> Result<bool> {
+    let mut room = session.share.plans.for_many();
+    let missing = fill_run_from_memory(session, (txn, range), run, out, &mut room).await?;
+    if missing.is_empty() {
+        return Ok(true);
+    }
+    Box::pin(fetch(session, (txn, range), missing)).await.map(|()| false)
 }
 
 /// Fills `out` with these runs of a range, end to end. Each lies in one block. The caller has waited
@@ -66,9 +76,17 @@ pub(super) async fn read(
     runs: &[Range<u64>],
     out: &mut [u8],
 ) -> Result<()> {
-    let (open, tiers) = (&txn.ranges[range], &session.gateway.tiers);
     let mut room = session.share.plans.for_many();
-    let mut missing = fill_from_memory(session, (txn, range), runs, out, &mut room).await?;
+    let missing = fill_from_memory(session, (txn, range), runs, out, &mut room).await?;
+    fetch(session, (txn, range), missing).await
+}
+
+async fn fetch(
+    session: &Session,
+    (txn, range): (&OpenTxn, usize),
+    mut missing: Vec<Unit<'_>>,
+) -> Result<()> {
+    let (open, tiers) = (&txn.ranges[range], &session.gateway.tiers);
     let plans: Vec<_> =
         missing.iter().map(|unit| unit.plan.clone().looking_in(&session.whole_blocks)).collect();
     let take = |at: usize, fetched| {
@@ -82,6 +100,22 @@ pub(super) async fn read(
         Ok(())
     };
     txn.engine.fetch_many(&plans, take).await
+}
+
+/// Like [`fill_from_memory`], but a hole needs no look at the cache.
+async fn fill_run_from_memory<'a>(
+    session: &Session,
+    (txn, range): (&OpenTxn, usize),
+    run: Range<u64>,
+    out: &'a mut [u8],
+    room: &mut ManyPlans<'_>,
+) -> Result<Vec<Unit<'a>>> {
+    if room.plan(&txn.engine, range, run.clone()).await?.is_zeros() {
+        session.account.add(Metric::ZeroBytes, out.len() as u64);
+        out.fill(0);
+        return Ok(Vec::new());
+    }
+    fill_from_memory(session, (txn, range), &[run], out, room).await
 }
 
 /// Gives the units that must be fetched for the rest.
@@ -133,7 +167,7 @@ async fn find_block(
     session: &Session,
     (txn, range): (&OpenTxn, usize),
     block: u64,
-    room: &ManyPlans<'_>,
+    room: &mut ManyPlans<'_>,
 ) -> Result<Option<Cached>> {
     let packed = txn.ranges[range].grid.packed(block);
     // Such a block is not cached, and the bytes that are wanted have probably not moved.
