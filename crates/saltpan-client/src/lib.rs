@@ -53,6 +53,7 @@ mod pin;
 mod pool;
 pub mod preload;
 pub mod rank;
+mod read_ahead;
 mod remote;
 mod renewal;
 mod restart_wait;

@@ -18,6 +18,7 @@ use crate::guard::guard;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Renewable;
 use crate::per_process::ProcessOwned;
+use crate::read_ahead::ReadAhead;
 use crate::remote::{Remote, RemoteRange};
 use crate::renewal::{Begun, Renewals};
 use crate::restart_wait::is_final;
@@ -71,6 +72,7 @@ struct Open {
     renewals: Renewals,
     /// Up to which range reading together has been considered, and the bytes that nobody has taken yet.
     read_early: Mutex<(usize, BTreeMap<usize, Vec<u8>>)>,
+    read_ahead: ReadAhead,
     /// The size of its writable views that were in memory from the start.
     resident_bytes: AtomicU64,
     copies: Mutex<Copies>,
@@ -198,11 +200,11 @@ impl Transaction {
         let range = open.range(range, packed_offset, out.len())?;
         let read = match &*range.view() {
             Some(view) if range.intent.writes() => view.read(packed_offset, out),
-            _ => {
+            _ if range.intent.writes() => {
                 range.check_readable(packed_offset..packed_offset + out.len() as u64)?;
-                let read = if range.intent.writes() { copy::read } else { small_reads::read };
-                open.reading(range, |remote, _| read(remote, packed_offset, out))
+                open.reading(range, |remote, _| copy::read(remote, packed_offset, out))
             }
+            _ => open.copy_read_only(range, packed_offset, out),
         };
         read.inspect_err(|error| Complaint::Read.make_about(error))
     }
@@ -513,6 +515,7 @@ impl Open {
             version,
             renewals: Renewals::new(connection.clone(), own.clone()),
             read_early: Mutex::default(),
+            read_ahead: ReadAhead::default(),
             resident_bytes: AtomicU64::new(0),
             copies: Mutex::default(),
             remote,
@@ -543,6 +546,23 @@ impl Open {
             let begun = self.begun(range).filter(|_| link.is_silence(&error));
             self.renewals.read(&begun.ok_or(error)?, read)
         })
+    }
+
+    fn copy_read_only(&self, range: &OpenRange, start: u64, out: &mut [u8]) -> Result<()> {
+        let alike = |most| {
+            let from_last = &self.ranges[range.remote.position as usize - 1..];
+            let is_alike = |it: &&OpenRange| {
+                it.intent == range.intent && it.remote.grid.len == range.remote.grid.len
+            };
+            from_last.iter().take(most + 1).take_while(is_alike).count().saturating_sub(1)
+        };
+        if out.len() as u64 == range.remote.grid.len
+            && let Some(bytes) = self.read_ahead.take(&range.remote, alike)?
+        {
+            out.copy_from_slice(&bytes);
+            return Ok(());
+        }
+        self.reading(range, |remote, _| small_reads::read(remote, start, out))
     }
 
     /// What an end call goes to. A batch waits until `deadline` for a node that is restarting.

@@ -71,6 +71,14 @@ pub fn load(range: RangeRef, packed: Range<u64>, slot: u32) -> Call {
     Call::Load { range, packed, slot }
 }
 
+pub fn read(range: RangeRef, packed: Range<u64>) -> Call {
+    Call::Read { range, packed, knocks: true }
+}
+
+pub fn load_ranges(txn: Handle, ranges: Range<u32>, slot: u32) -> Call {
+    Call::LoadRanges { txn, ranges, slot }
+}
+
 pub fn store(range: RangeRef, runs: impl IntoIterator<Item = Range<u64>>, slot: u32) -> Call {
     Call::Store { range, packed: runs.into_iter().collect(), slot }
 }

@@ -71,6 +71,9 @@ pub const MAX_BLOCKS_OF_CALL: u64 = 64;
 /// The most bytes in one [`Call::Read`].
 pub const MAX_READ_BYTES: usize = 4 << 10;
 
+/// The most ranges in one [`Call::LoadRanges`].
+pub const MAX_RANGES_OF_CALL: usize = 16;
+
 /// The most runs in one [`Call::Gather`] or [`Call::Scatter`].
 pub const MAX_RUNS_OF_CALL: usize = 256;
 
@@ -358,6 +361,8 @@ pub enum Call {
     /// Up to [`MAX_READ_BYTES`] of one block of a read-only range. If it `knocks`, more are about to follow,
     /// and the node watches the [mailbox](crate::mailbox) if these were in memory. Answers `Read`.
     Read { range: RangeRef, packed: Range<u64>, knocks: bool },
+    /// Copies all of some read-only ranges into a workspace slot, end to end. Answers `Done`.
+    LoadRanges { txn: Handle, ranges: Range<u32>, slot: u32 },
 }
 
 /// When a program will read a block that it pins.

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use saltpan_consensus::{Freshness, on_behalf_of};
 use saltpan_proto::directory::{Answer, BeginQuery, Begun, MAX_JOINT_TXNS, Query};
 use saltpan_proto::planted::Bug;
@@ -29,6 +30,8 @@ const MORE_RANGES_FOR_FOLLOWER: usize = 4;
 
 /// A question waits for other ranks for at most so many times [`LOOK_SOON`].
 const MOST_LOOKS: usize = 30;
+/// After ranks have begun together, so many begins that are alone in the queue wait once.
+const LONE_WAITS: u8 = 3;
 
 /// The locks of some transactions.
 #[derive(Clone, Copy)]
@@ -58,7 +61,11 @@ enum Reply {
 
 /// Bounded by the calls that the node's programs may have in flight.
 #[derive(Default)]
-pub(crate) struct BeginQueue(Gathering<Key, Waiting, Reply>);
+pub(crate) struct BeginQueue {
+    waiting: Gathering<Key, Waiting, Reply>,
+    /// The last user whose ranks began together, and how many more lone begins of theirs wait for others.
+    expected: Mutex<(u32, u8)>,
+}
 
 /// Resolves a begin's ranges. Without a `grant`, that is with the newest permissions, and at the newest
 /// version unless it names one. With one, any voter that has reached its version can do it.
@@ -72,7 +79,7 @@ pub(super) async fn ask(
         let (waiting, (responder, reply)) =
             (Waiting { query: query(), may_share }, oneshot::channel());
         let key @ (uid, _) = (waiting.query.user.uid, grant.map(|it| it.version));
-        if node.begins.0.push(key, (waiting, responder)) {
+        if node.begins.waiting.push(key, (waiting, responder)) {
             let peers = grant.map_or(1, |it| it.peers);
             node.host.spawn(on_behalf_of(uid, send_questions(node.clone(), key, peers)));
         }
@@ -88,7 +95,7 @@ pub(super) async fn ask(
 type Responders = Vec<Option<oneshot::Sender<Reply>>>;
 
 async fn send_questions(node: Arc<Node>, key: Key, peers: usize) {
-    let queue = &node.begins.0;
+    let queue = &node.begins.waiting;
     // The others of a joint grant have been woken already.
     if queue.len(key) < peers {
         sleep(LOOK_SOON).await;
@@ -124,9 +131,15 @@ async fn send_questions(node: Arc<Node>, key: Key, peers: usize) {
 /// Waits while begins of several ranges each keep coming, as when a job's ranks read a step back. They
 /// would otherwise make a question for each round trip, and each with the same mosaics in its answer.
 async fn await_other_ranks(node: &Node, key: Key) {
-    let (queue, least_ranges) = (&node.begins.0, node.config.least_packed_ranges / 2);
+    let (queue, least_ranges) = (&node.begins.waiting, node.config.least_packed_ranges / 2);
     let count = || queue.count(key, |it| it.may_share && it.query.ranges.len() >= least_ranges);
-    let mut last = 1;
+    let mut last = match &mut *node.begins.expected.lock() {
+        (uid, waits_left @ 1..) if *uid == key.0 && count() == 1 => {
+            *waits_left -= 1;
+            0
+        }
+        _ => 1,
+    };
     for _ in 0..MOST_LOOKS {
         let arrived = count();
         if arrived <= std::mem::replace(&mut last, arrived) || arrived >= MAX_JOINT_TXNS {
@@ -171,7 +184,7 @@ async fn answer(
 
 async fn ask_directory(
     node: &Node,
-    (_, granted): Key,
+    (uid, granted): Key,
     hulls: &[Hull],
 ) -> Result<Vec<Result<Begun>>> {
     let freshness = match granted {
@@ -189,6 +202,7 @@ async fn ask_directory(
     let question = Query::Begin(hulls.iter().map(|hull| hull.query.clone()).collect());
     let answer = if ranges >= MORE_RANGES_FOR_FOLLOWER * node.config.least_packed_ranges {
         node.count("begin_batches_for_followers", 1);
+        *node.begins.expected.lock() = (uid, LONE_WAITS);
         Box::pin(node.control.ask_follower(question, freshness, IN_ITS_TURN)).await?
     } else {
         node.control.ask(question, freshness, IN_ITS_TURN).await?
@@ -220,10 +234,10 @@ fn reply_to(node: &Node, hull: &Hull, answer: Result<Begun>) -> Reply {
 /// See [`Bug::LateBegin`].
 fn reply_to_later(node: &Node, key: Key, hull: &Hull, reply: &Reply) {
     let (Reply::Own(resolved) | Reply::OfHull(resolved)) = reply else { return };
-    for (waiting, responder) in node.begins.0.take_all(key) {
+    for (waiting, responder) in node.begins.waiting.take_all(key) {
         match hull.covers(&waiting.query) {
             true => drop(responder.send(Reply::OfHull(resolved.clone()))),
-            false => drop(node.begins.0.push(key, (waiting, responder))),
+            false => drop(node.begins.waiting.push(key, (waiting, responder))),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use saltpan_engine::{BeginRequest, Transaction};
+use saltpan_engine::{BeginRequest, Config, Transaction, Urgency};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
@@ -98,6 +98,32 @@ fn a_node_asks_once_for_its_ranks_updates_and_halos_and_each_keeps_its_version()
         assert!(counts()[0] - before[0] > (ROWS * (RANKS - 10)) as u64);
         sleep(Duration::from_secs(60)).await;
         assert_eq!(read(&last).await.unwrap(), cells((2, RANKS / 2 - 1), 1, 0));
+    });
+}
+
+#[test]
+fn ranks_that_read_a_step_back_one_after_another_share_questions_and_fetches() {
+    World::run(0, async |world| {
+        let least_packed_ranges = 2;
+        let (_pool, nodes) =
+            Pool::found(world, 8, move |it| Config { least_packed_ranges, ..it }).await;
+        let array = create(&nodes[0], false).await;
+        take_step(&nodes, array, 0).await;
+        let late = async |rank| {
+            sleep(Duration::from_millis(rank as u64 / 4)).await;
+            begin(&nodes[7], (array, Intent::Read), (2, rank), 0).await
+        };
+        let txns = try_join_all((0..RANKS).map(late)).await.unwrap();
+        assert!(total(&nodes[7..], "begin_batches") <= 2);
+        let check = async |(rank, txn)| {
+            let plan = Transaction::plan(txn, 0, 0..(LEVELS * SIDE * SIDE) as u64).await.unwrap();
+            let fetched =
+                txn.fetch_shared(&plan, None, Urgency::Demand, None).await.unwrap().unwrap();
+            assert_eq!(fetched.encoded.into_bytes().unwrap(), cells((2, rank), 0, 0));
+            fetched.sources.is_mostly_memory()
+        };
+        let from_memory = join_all((0..).zip(&txns).map(check)).await;
+        assert!(from_memory.into_iter().filter(|&it| it).count() >= RANKS as usize * 3 / 4);
     });
 }
 

@@ -99,6 +99,7 @@ pub(super) fn start(
         }
         Call::Load { range, packed, slot } => reading::load(shared, range, packed, slot),
         Call::Read { range, packed, knocks } => reading::read(shared, range, packed, knocks),
+        Call::LoadRanges { txn, ranges, slot } => reading::load_ranges(shared, txn, ranges, slot),
         Call::Locate { range, from } => reading::locate(shared, range, from),
         Call::Store { range, packed, slot } => writing::store(shared, range, packed, slot),
         Call::Gather { range, packed, slot } => reading::gather(shared, range, packed, slot),
@@ -258,6 +259,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
 pub(super) fn workspace_slot(call: &Call) -> Option<u32> {
     match *call {
         Call::Load { slot, .. }
+        | Call::LoadRanges { slot, .. }
         | Call::Store { slot, .. }
         | Call::Gather { slot, .. }
         | Call::Scatter { slot, .. }

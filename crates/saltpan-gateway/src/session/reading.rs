@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::try_join_all;
 use saltpan_engine::Urgency;
 use saltpan_memory::{Direction, Priority};
-use saltpan_proto::local::{MAX_BLOCKS_OF_CALL, MAX_READ_BYTES, RangeRef, Reply};
-use saltpan_proto::{Error, Result};
+use saltpan_proto::local::{
+    Handle, MAX_BLOCKS_OF_CALL, MAX_RANGES_OF_CALL, MAX_READ_BYTES, RangeRef, Reply,
+};
+use saltpan_proto::{BLOCK_BYTES, Error, Result};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -24,6 +27,8 @@ use crate::block_cache::PinnedBlock;
 const GRACE_SLOTS: u32 = 4;
 /// Each run of a gather may be a read of its own, so this many count as one more load.
 const RUNS_PER_LOAD: usize = 64;
+/// Likewise for whole ranges.
+const RANGES_PER_LOAD: u32 = 4;
 
 /// A block that is needed later is decoded after this long in any case, so that no call waits on a program.
 const MOST_POSTPONED: Duration = Duration::from_millis(500);
@@ -195,6 +200,41 @@ pub(super) fn read(
             mailboxes::knock(&session);
         }
         Ok(Reply::Read { bytes: bytes.into(), was_in_memory })
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
+pub(super) fn load_ranges(
+    session: Arc<Session>,
+    txn: Handle,
+    ranges: Range<u32>,
+    slot: u32,
+) -> Result<Work> {
+    let (txn, ranges) =
+        (session.transactions.get(txn)?, ranges.start as usize..ranges.end as usize);
+    let open = txn.ranges.get(ranges.clone()).filter(|all| {
+        all.len() <= MAX_RANGES_OF_CALL
+            && all.iter().all(|it| !it.writable && it.grid.len <= BLOCK_BYTES)
+    });
+    let bytes =
+        open.map(|all| all.iter().map(|it| it.grid.len).sum()).filter(|&it| it <= BLOCK_BYTES);
+    let bytes = bytes.ok_or_else(|| {
+        Error::bad_index(format!("up to {MAX_RANGES_OF_CALL} read-only ranges must fit a slot"))
+    })?;
+    let (mut slot, shared) = (session.workspace_slot(slot)?, txn.clone());
+    let work = async move {
+        let _room = session.make_room_in(&slot, 0..bytes).await?;
+        let _turn =
+            session.share.loads.acquire_many(1 + ranges.len() as u32 / RANGES_PER_LOAD).await;
+        session.wait_until_served().await?;
+        let (session, txn, mut rest) = (&*session, &*shared, slot.bytes_mut(0..bytes));
+        let read = |range: usize| {
+            let grid = txn.ranges[range].grid;
+            let out = rest.split_off_mut(..grid.len as usize).expect("they were added up");
+            let runs = Vec::from_iter((0..grid.blocks()).map(|block| grid.packed(block)));
+            async move { small_reads::read(session, (txn, range), &runs, out).await }.boxed()
+        };
+        try_join_all(Vec::from_iter(ranges.map(read))).await.map(|_| Reply::Done)
     };
     Ok(txn.unless_forgotten(work.boxed()))
 }

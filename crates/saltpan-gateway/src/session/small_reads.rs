@@ -94,7 +94,9 @@ async fn fetch(
         session.account.add(metric, missing[at].fill_from(&encoded)?);
         // In a writable range, a run that is fetched is about to change. Its neighbours may not be.
         let is_wider = missing[at].runs.iter().all(|(_, out)| out.len() < encoded.len());
-        if !open.writable || is_wider {
+        // A tile that came with its neighbours' is as cheap to get that way again.
+        let was_shared = metric == Metric::MemoryHitBytes && plans[at].len() == open.grid.len;
+        if (!open.writable || is_wider) && !was_shared {
             tiers.keep_small(&plans[at], &encoded);
         }
         Ok(())

@@ -261,6 +261,24 @@ pub fn gathers(attacker: &mut Attacker) -> Attempt {
     })
 }
 
+/// Reads of a page that knock at a mailbox which was never filled, and of many small ranges in one call.
+pub fn small_reads(attacker: &mut Attacker) -> Attempt {
+    let (bulk, window) = (attacker.victims("bulk")?, attacker.dice.size(1, 2048));
+    note(&format!("{window} at a time"));
+    attacker.in_parallel(16, |attacker, node| {
+        let column = |first| (bulk, Intent::Read(index(&[every(0, 1), every(first, 1 << 16)])));
+        let txn =
+            node.begin((0..16).map(column).chain([(bulk, Intent::Read(whole()))]).collect())?;
+        loop {
+            let start = attacker.dice.below(BULK_BLOCKS * 256) * 4096;
+            node.flood(window, calls::read(range(txn, 16), start..start + 4096))?;
+            if attacker.dice.one_in(16) {
+                node.flood(window, calls::load_ranges(txn, 0..16, 0))?;
+            }
+        }
+    })
+}
+
 /// Small stores all over a large range, which are sometimes read back or committed.
 pub fn scatters(attacker: &mut Attacker) -> Attempt {
     let (len, blocks) =

@@ -47,5 +47,6 @@ pub const ALL: &[(&str, Attack)] = &[
     ("outcomes", trespass::outcomes),
     ("forbidden", trespass::forbidden),
     ("secrets", trespass::secrets),
+    ("small-reads", data::small_reads),
     ("random", random::random),
 ];
