@@ -58,7 +58,7 @@ async fn begin_ranks(node: Node, array: ArrayId, at: Option<Version>) -> Option<
     let begin = |rank| {
         let intent = Intent::Read(Index(vec![Axis::range(rank, rank + 1)]));
         node.engine.begin(BeginRequest {
-            user: User { uid: GUEST, gids: vec![GUEST], operator: false },
+            user: User { uid: GUEST, gids: vec![GUEST], operator: false, job: None },
             owner: LockOwner { pid: 2, thread: rank as u64 },
             ranges: vec![Declared { array, intent }],
             at,

@@ -113,8 +113,8 @@ impl Transaction {
             let mut plan = Plan::new(plan.range.clone(), next.clone());
             // A failure is met again by the read that needs the chunk.
             self.node.host.spawn(async move {
-                if plan.push_committed(&node, &map, version, next, MOST_STAGED_PIECES).await.is_ok()
-                {
+                let planning = crate::Planning { most_pieces: MOST_STAGED_PIECES, may_ask: true };
+                if plan.push_committed(&node, &map, version, next, planning).await.is_ok() {
                     let _ = stage_plan(&node, &plan, Some(Purpose::Prefetch)).await;
                 }
             });
