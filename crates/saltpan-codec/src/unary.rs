@@ -36,12 +36,16 @@ impl Quotients {
         while count > 0 {
             numbers[count..count + LANES].fill(0);
             let (layer, mut left) = (out.get_mut(end..)?, 0);
-            for start in (0..count).step_by(LANES) {
-                let bits =
-                    sift(*numbers[start..].first_chunk()?, numbers[left..].first_chunk_mut()?);
-                let place = layer.get_mut(start / 8..(start + LANES) / 8)?;
+            let places = layer.get_mut(..count.div_ceil(LANES) * (LANES / 8))?;
+            for (start, place) in (0..).step_by(LANES).zip(places.chunks_exact_mut(LANES / 8)) {
+                let all = numbers.as_mut_ptr();
+                // SAFETY: `left` is at most `start`, which is below `count`, and a vector from there was just
+                // cleared. The numbers are read before their room is lent.
+                let bits = unsafe {
+                    sift(all.add(start).cast::<[u8; LANES]>().read(), &mut *all.add(left).cast())
+                };
                 place.copy_from_slice(&bits.to_le_bytes()[..LANES / 8]);
-                left += bits.count_ones() as usize;
+                left += LANES.min(bits.count_ones() as usize);
             }
             (end, count) = (end + count.div_ceil(8), left);
         }
@@ -70,16 +74,19 @@ impl Quotients {
         let mut numbers = grow(&mut self.spare, groups);
         for layer in ends[..=layers].windows(2).rev() {
             let (layer, mut taken) = (&all[layer[0] as usize..layer[1] as usize], 0);
-            for (bits, out) in layer.chunks(LANES / 8).zip(numbers.as_chunks_mut().0) {
+            let (whole, mut outs) = (layer.chunks_exact(LANES / 8), numbers.as_chunks_mut().0);
+            let (rest, whole_outs) = (whole.remainder(), outs.split_off_mut(..whole.len())?);
+            // So that `taken` is never within a vector of the end.
+            let source = above.get(..whole.len() * LANES + LANES)?;
+            for (bits, out) in whole.zip(whole_outs) {
                 let mut whole = [0; 8];
-                match bits.len() == LANES / 8 {
-                    true => whole[..LANES / 8].copy_from_slice(bits),
-                    false => whole = padded(bits).to_le_bytes(),
-                }
+                whole[..LANES / 8].copy_from_slice(bits);
                 let bits = u64::from_le_bytes(whole);
-                *out = spread(bits, above[taken..].first_chunk()?);
+                // SAFETY: each turn adds at most a vector to `taken`.
+                *out = spread(bits, unsafe { &*source.as_ptr().add(taken).cast() });
                 taken += bits.count_ones() as usize;
             }
+            *outs.first_mut()? = spread(padded(rest), source[taken..].first_chunk()?);
             std::mem::swap(&mut above, &mut numbers);
         }
         Some(&above.as_chunks().0[..groups])

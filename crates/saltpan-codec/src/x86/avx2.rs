@@ -75,47 +75,54 @@ fn split(residues: &mut [__m256i; 4], width: usize) -> (usize, [u8; GROUP]) {
     (below + top_bits, quotients)
 }
 
-/// For each choice among eight bytes: the shuffle that puts those side by side, and the one that undoes it.
-static CHOICES: [[[u8; 8]; 2]; 256] = {
-    // A shuffle gives zero for an index with its top bit set.
-    let mut table = [[[0x80; 8]; 2]; 256];
+/// Parts of shuffles of sixteen bytes, for each choice among eight. The sum of one for the first eight and
+/// one for the second is a whole shuffle. That gives zero for an index with its top bit set.
+#[repr(align(64))]
+struct Shuffles {
+    /// These put the chosen bytes side by side. The second is loaded from as many bytes before its middle
+    /// as the first has chosen.
+    sifting: ([[u8; 16]; 256], [[u8; 16]; 257]),
+    /// These undo that.
+    spreading: [[[u8; 16]; 256]; 2],
+}
+
+static SHUFFLES: Shuffles = {
+    let mut it = Shuffles { sifting: ([[0; _]; _], [[0; _]; _]), spreading: [[[0; _]; _]; _] };
     let mut at = 0;
-    while at < 8 * table.len() {
-        let (bits, lane) = (at / 8, at % 8);
-        if bits >> lane & 1 == 1 {
-            let rank = (bits & ((1 << lane) - 1)).count_ones() as usize;
-            (table[bits][0][rank], table[bits][1][lane]) = (lane as u8, rank as u8);
+    while at < 8 * 256 {
+        let (bits, lane): (usize, usize) = (at / 8, at % 8);
+        let (is_chosen, rank) =
+            (bits >> lane & 1 == 1, (bits & ((1 << lane) - 1)).count_ones() as u8);
+        if is_chosen {
+            it.sifting.0[bits][rank as usize] = lane as u8;
+            it.sifting.1[bits][8 + rank as usize] = 8 + lane as u8;
         }
+        let source = if is_chosen { rank } else { 0x80 };
+        (it.spreading[0][bits][lane], it.spreading[1][bits][8 + lane]) = (source, source);
+        it.spreading[0][bits][8 + lane] = bits.count_ones() as u8;
         at += 1;
     }
-    table
+    it
 };
-
-/// Shuffles each eight bytes as their byte of `bits` has it in [`CHOICES`], the one way or the other.
-#[target_feature(enable = "avx2")]
-#[inline]
-fn shuffle(bytes: __m256i, bits: u32, way: usize) -> __m256i {
-    let [a, b, c, d] = bits.to_le_bytes().map(|bits| cast(CHOICES[usize::from(bits)][way]));
-    let upper_eights = _mm256_setr_epi64x(0, 0x0808_0808_0808_0808, 0, 0x0808_0808_0808_0808);
-    _mm256_shuffle_epi8(bytes, _mm256_or_si256(_mm256_setr_epi64x(a, b, c, d), upper_eights))
-}
-
-/// Where the chosen ones of each eight bytes start, once they are side by side.
-#[inline(always)]
-fn starts(bits: u32) -> [usize; 4] {
-    [0, 0xff, 0xffff, 0xff_ffff].map(|before| (bits & before).count_ones() as usize)
-}
 
 #[target_feature(enable = "avx2,popcnt")]
 pub(super) fn write_unary(from: &mut Quotients, groups: usize, out: &mut [u8]) -> Option<usize> {
     from.write::<VECTOR_BYTES>(groups, out, |numbers, above| {
         let zeros = _mm256_cmpeq_epi8(cast(numbers), _mm256_setzero_si256());
         let bits = !_mm256_movemask_epi8(zeros) as u32;
+        let [a, b, c, d] = bits.to_le_bytes().map(usize::from);
+        let (first, second) = (&SHUFFLES.sifting.0, SHUFFLES.sifting.1.as_flattened());
+        let after = |before: usize, bits: usize| {
+            pod_read_unaligned(&second[16 * bits + 8 - before.count_ones() as usize..][..16])
+        };
+        let shuffle = _mm256_add_epi8(
+            cast([first[a], first[c]]),
+            _mm256_setr_m128i(after(a, b), after(c, d)),
+        );
         let less = _mm256_sub_epi8(cast(numbers), _mm256_set1_epi8(1));
-        let eights: [[u8; 8]; 4] = cast(shuffle(less, bits, 0));
-        for (start, eight) in starts(bits).into_iter().zip(eights) {
-            above[start..start + 8].copy_from_slice(&eight);
-        }
+        let [low, high]: [[u8; 16]; 2] = cast(_mm256_shuffle_epi8(less, shuffle));
+        above[..16].copy_from_slice(&low);
+        above[(bits & 0xffff).count_ones() as usize..][..16].copy_from_slice(&high);
         bits.into()
     })
 }
@@ -127,9 +134,14 @@ pub(super) fn read_unary<'a>(
     encoded: &mut &[u8],
 ) -> Option<&'a [[u8; GROUP]]> {
     into.read::<VECTOR_BYTES>(groups, encoded, |bits, above| {
-        let [a, b, c, d] = starts(bits as u32).map(|at| pod_read_unaligned(&above[at..at + 8]));
-        let more = _mm256_add_epi8(_mm256_setr_epi64x(a, b, c, d), _mm256_set1_epi8(1));
-        cast(shuffle(more, bits as u32, 1))
+        let ([a, b, c, d], [first, second]) = ((bits as u32).to_le_bytes(), &SHUFFLES.spreading);
+        let both = |table: &[[u8; 16]; 256], low: u8, high: u8| {
+            _mm256_setr_m128i(cast(table[usize::from(low)]), cast(table[usize::from(high)]))
+        };
+        let shuffle = _mm256_add_epi8(both(first, a, c), both(second, b, d));
+        let high = pod_read_unaligned(&above[(bits & 0xffff).count_ones() as usize..][..16]);
+        let above = _mm256_setr_m128i(pod_read_unaligned(&above[..16]), high);
+        cast(_mm256_shuffle_epi8(_mm256_add_epi8(above, _mm256_set1_epi8(1)), shuffle))
     })
 }
 
