@@ -3,11 +3,12 @@
 use bytemuck::{cast_slice, cast_slice_mut, try_cast_slice_mut};
 use multiversion::multiversion;
 
+use crate::filter::{Filter, Rows};
 use crate::masked::Mask;
 use crate::recipe::{RECIPE_BYTES, Recipe};
 use crate::unary::Quotients;
 use crate::word::{Word, as_words, with_word};
-use crate::{packed, planes, predict, rice};
+use crate::{FRAME_BYTES, packed, planes, predict, rice};
 
 /// Decodes frames, in any order.
 #[derive(Default)]
@@ -16,6 +17,7 @@ pub struct Decoder {
     plane: Vec<u8>,
     quotients: Quotients,
     unmasked: Vec<u8>,
+    rows: Rows,
 }
 
 impl Decoder {
@@ -23,6 +25,21 @@ impl Decoder {
     /// `None` if that is not what an [`Encoder`](crate::Encoder) makes.
     pub fn decode(&mut self, encoded: &mut &[u8], frame: &mut [u8]) -> Option<()> {
         let recipe = Recipe::from_bytes(encoded.split_off(..RECIPE_BYTES)?.try_into().ok()?)?;
+        if !recipe.filtered {
+            return self.decode_words(recipe, encoded, frame);
+        }
+        let filter = Filter::read(recipe, encoded).filter(|_| frame.len() == FRAME_BYTES)?;
+        self.decode_words(recipe, encoded, frame)?;
+        filter.restore(frame, &mut self.rows);
+        Some(())
+    }
+
+    fn decode_words(
+        &mut self,
+        recipe: Recipe,
+        encoded: &mut &[u8],
+        frame: &mut [u8],
+    ) -> Option<()> {
         if !recipe.masked {
             return self.decode_residues(recipe, encoded, frame);
         }

@@ -3,6 +3,7 @@
 use bytemuck::{cast_slice, cast_slice_mut, try_cast_slice};
 use multiversion::multiversion;
 
+use crate::filter::{self, Filter, Rows, Weights};
 use crate::recipe::{RECIPE_BYTES, Recipe, WORD_BYTES};
 use crate::unary::Quotients;
 use crate::word::{Word, as_words, with_word};
@@ -18,6 +19,12 @@ const MAX_ROW_BYTES: u64 = FRAME_BYTES as u64 / 2;
 const MAX_SEARCHES: u32 = 8;
 /// After frames that do not shrink, up to this many are turned down untried.
 const MAX_SKIPPED_FRAMES: u32 = 127;
+/// Fitting a filter costs as much as encoding twenty frames. So small writes do without, and the wait for
+/// the next fit grows fourfold from the first of these numbers of frames to the second.
+const FIRST_FIT_FRAMES: u32 = 16;
+const MAX_FRAMES_BETWEEN_FITS: u32 = 1024;
+/// Each costs as much as encoding four frames. After so many, a filter is given up until the next fit.
+const MAX_LOSSES: u32 = 16;
 
 /// Encodes frames that are expected to be alike: those of one extent, or one block.
 pub struct Encoder {
@@ -37,6 +44,29 @@ pub struct Learnt {
     failures: u32,
     /// How many more frames to turn down untried.
     skips_left: u32,
+    /// What does better than `recipe`, if anything.
+    fitted: Option<Fitted>,
+    /// How many whole frames there have been, and how many there were at the last fit.
+    frames: u32,
+    fitted_at: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Fitted {
+    recipe: Recipe,
+    weights: Weights,
+    /// The longest that a frame came to of those on which it was seen to do better than no filter.
+    expected_bytes: usize,
+    /// On how many it did worse.
+    losses: u32,
+}
+
+impl Learnt {
+    fn is_fit_due(&self) -> bool {
+        let wait =
+            self.fitted_at.saturating_mul(3).clamp(FIRST_FIT_FRAMES, MAX_FRAMES_BETWEEN_FITS);
+        self.frames.wrapping_sub(self.fitted_at) > wait
+    }
 }
 
 #[derive(Default)]
@@ -46,6 +76,9 @@ struct Work {
     quotients: Quotients,
     /// The words that a mask leaves.
     unmasked: Vec<u8>,
+    /// The residues that a filter leaves.
+    filtered: Vec<u64>,
+    rows: Rows,
     encoded: Vec<u8>,
 }
 
@@ -82,16 +115,11 @@ impl Encoder {
             self.learnt.skips_left -= 1;
             return None;
         }
-        let Learnt { recipe, expected_bytes, failures, .. } = self.learnt;
-        let mut len = recipe.map_or(usize::MAX, |recipe| self.work.encode(recipe, frame));
-        // The data has changed its nature: from land to sea, say.
-        if len > expected_bytes + expected_bytes / 8 && self.searches < MAX_SEARCHES {
-            self.searches += 1;
-            let recipe = self.work.search(frame, self.grain);
-            len = self.work.encode(recipe, frame);
-            let expected_bytes = expected_bytes.max(len.min(FRAME_BYTES));
-            (self.learnt.recipe, self.learnt.expected_bytes) = (Some(recipe), expected_bytes);
-        }
+        let failures = self.learnt.failures;
+        let len = match frame.len() {
+            FRAME_BYTES => self.encode_whole(frame),
+            _ => self.encode_unfiltered(frame),
+        };
         if len > LARGEST_ENCODED_BYTES {
             self.learnt.failures = failures.saturating_add(1);
             self.learnt.skips_left = MAX_SKIPPED_FRAMES.min((1 << (failures / 2).min(16)) - 1);
@@ -103,6 +131,59 @@ impl Encoder {
         }
         Some(&self.work.encoded[..len])
     }
+
+    fn encode_unfiltered(&mut self, frame: &[u8]) -> usize {
+        let Learnt { recipe, expected_bytes, .. } = self.learnt;
+        let mut len = recipe.map_or(usize::MAX, |recipe| self.work.encode(recipe, frame));
+        if is_unexpected(len, expected_bytes) && self.searches < MAX_SEARCHES {
+            self.searches += 1;
+            let recipe = self.work.search(frame, self.grain);
+            len = self.work.encode(recipe, frame);
+            let expected_bytes = expected_bytes.max(len.min(FRAME_BYTES));
+            (self.learnt.recipe, self.learnt.expected_bytes) = (Some(recipe), expected_bytes);
+        }
+        len
+    }
+
+    /// Only whole frames are filtered.
+    fn encode_whole(&mut self, frame: &[u8]) -> usize {
+        self.learnt.frames = self.learnt.frames.wrapping_add(1);
+        let (last, is_due) = (self.learnt.fitted, self.learnt.is_fit_due());
+        if let Some(fitted) = last.filter(|_| !is_due) {
+            let len = self.work.encode_filtered(&fitted, frame);
+            if !is_unexpected(len, fitted.expected_bytes) {
+                return len;
+            }
+        }
+        let new = is_due.then(|| self.work.fit(frame, self.grain)).flatten();
+        if is_due {
+            self.learnt.fitted_at = self.learnt.frames;
+        }
+        if new.is_some() {
+            // It competes with the best recipe for this frame, not with one from other data.
+            self.learnt.expected_bytes = 0;
+        }
+        let len = self.encode_unfiltered(frame);
+        let Some(recipe) = self.learnt.recipe else { return len };
+        if last.is_none() && new.is_none() {
+            return len;
+        }
+        // A filter is slower, so it must save a thirty-second to be taken up. Then it need only break even.
+        let most_bytes = len.min(FRAME_BYTES) / 32 * if last.is_some() { 32 } else { 31 };
+        let best = self.work.best_filter(frame, last.into_iter().chain(new), most_bytes);
+        let is_on_trial = |it: &Fitted| it.losses < MAX_LOSSES && !is_due;
+        let loser = last.filter(is_on_trial).map(|it| Fitted { losses: it.losses + 1, ..it });
+        self.learnt.fitted = best.or(loser);
+        match best {
+            Some(best) => self.work.encode_filtered(&best, frame),
+            None => self.work.encode(recipe, frame),
+        }
+    }
+}
+
+/// Whether the data has changed its nature: from land to sea, say.
+fn is_unexpected(len: usize, expected_bytes: usize) -> bool {
+    len > expected_bytes + expected_bytes / 8
 }
 
 impl Work {
@@ -116,6 +197,7 @@ impl Work {
             packed: false,
             masked: false,
             rice: false,
+            filtered: false,
         };
         let middle = frame.len() / 2 / SAMPLE_BYTES * SAMPLE_BYTES;
         let sample = &frame[middle..frame.len().min(middle + SAMPLE_BYTES)];
@@ -149,16 +231,76 @@ impl Work {
         least([packed, plain].into_iter().chain(rice), cost)
     }
 
+    fn fit(&mut self, frame: &[u8], Grain { item_bytes, row_bytes }: Grain) -> Option<Fitted> {
+        let row_words = u16::try_from(row_bytes / 4).ok()?;
+        if item_bytes != 4 || !filter::ROW_WORDS.contains(&row_words.into()) || !Filter::is_quick()
+        {
+            return None;
+        }
+        let words = aligned::<u32>(frame, &mut self.words.aligned);
+        let weights = filter::fit(words, row_words.into(), masked::guess_fill(words))?;
+        Some(Fitted {
+            recipe: Recipe::filtered(row_words, false),
+            weights,
+            expected_bytes: 0,
+            losses: 0,
+        })
+    }
+
+    /// The best of some filters, each with and without a mask, if it takes less than `most_bytes`.
+    fn best_filter(
+        &mut self,
+        frame: &[u8],
+        filters: impl Iterator<Item = Fitted>,
+        most_bytes: usize,
+    ) -> Option<Fitted> {
+        let (mut best, mut least_cost, mut expected_bytes) = (None, most_bytes, 0);
+        for filter in filters {
+            expected_bytes = expected_bytes.max(filter.expected_bytes);
+            for masked in [filter.recipe.masked, !filter.recipe.masked] {
+                let tried = Fitted { recipe: Recipe { masked, ..filter.recipe }, ..filter };
+                let len = self.encode_filtered(&tried, frame);
+                // One frame of open sea does not end the need for a mask.
+                let cost =
+                    len.saturating_add(len / 64 * usize::from(masked != filter.recipe.masked));
+                if cost < least_cost {
+                    let expected_bytes = expected_bytes.max(len);
+                    (best, least_cost) = (Some(Fitted { expected_bytes, ..tried }), cost);
+                }
+            }
+        }
+        best
+    }
+
     /// Fills `encoded`, and says how far. That is `usize::MAX` if it does not fit.
     fn encode(&mut self, recipe: Recipe, frame: &[u8]) -> usize {
         self.encoded[..RECIPE_BYTES].copy_from_slice(&recipe.to_bytes());
+        self.encode_words(recipe, frame, RECIPE_BYTES)
+    }
+
+    /// Likewise, and also if the filter cannot take the frame.
+    fn encode_filtered(&mut self, &Fitted { recipe, weights, .. }: &Fitted, frame: &[u8]) -> usize {
+        let guess = || masked::guess_fill(aligned::<u32>(frame, &mut self.words.aligned));
+        let fill = recipe.masked.then(guess);
+        let filter = Filter { weights, row_words: recipe.row_words.into(), fill };
+        self.encoded[..RECIPE_BYTES].copy_from_slice(&recipe.to_bytes());
+        let start = RECIPE_BYTES + filter.write(&mut self.encoded[RECIPE_BYTES..]);
+        let mut room = std::mem::take(&mut self.filtered);
+        let residues = filter.apply(frame, &mut self.rows, &mut room);
+        let len =
+            residues.map_or(usize::MAX, |residues| self.encode_words(recipe, residues, start));
+        self.filtered = room;
+        len
+    }
+
+    /// Likewise, from `start` on.
+    fn encode_words(&mut self, recipe: Recipe, frame: &[u8], start: usize) -> usize {
         if !recipe.masked {
-            return self.encode_residues(recipe, frame, RECIPE_BYTES).unwrap_or(usize::MAX);
+            return self.encode_residues(recipe, frame, start).unwrap_or(usize::MAX);
         }
-        let mask_len = with_word!(recipe.word_bytes, mask(self, frame));
+        let mask_len = with_word!(recipe.word_bytes, mask(self, frame, start));
         let values = std::mem::take(&mut self.unmasked);
-        let end =
-            mask_len.and_then(|len| self.encode_residues(recipe, &values, RECIPE_BYTES + len));
+        let end = mask_len.and_then(|len| self.encode_residues(recipe, &values, start + len));
         self.unmasked = values;
         end.unwrap_or(usize::MAX)
     }
@@ -185,12 +327,12 @@ fn least(
 /// `None` for single bytes, whose positions a mask cannot hold, and for a frame that ends in part of
 /// a word.
 #[multiversion(targets("x86_64+avx2"))]
-fn mask<W: Word>(work: &mut Work, frame: &[u8]) -> Option<usize> {
+fn mask<W: Word>(work: &mut Work, frame: &[u8], start: usize) -> Option<usize> {
     if W::BYTES == 1 || !frame.len().is_multiple_of(W::BYTES) {
         return None;
     }
     let words = aligned::<W>(frame, &mut work.words.aligned);
-    masked::write(words, &mut work.unmasked, &mut work.encoded[RECIPE_BYTES..])
+    masked::write(words, &mut work.unmasked, &mut work.encoded[start..])
 }
 
 /// A frame is its recipe, perhaps a mask, its residues, and the bytes that make no whole word.

@@ -5,10 +5,12 @@
 //! and are stored in one of two ways: *packed* into as few bits as each group needs, which is the
 //! faster, or as byte *planes* under LZ4, which copes with values that repeat. Before packing,
 //! a fill value may be *masked* out, so that coastlines cost little. Packed words of 32 bits may be
-//! *Rice* coded, which saves about a bit of each.
+//! *Rice* coded, which saves about a bit of each. Where it saves more than that, floats of 32 bits are
+//! first predicted by a *filter* that is fitted to them.
 
 mod decoder;
 mod encoder;
+mod filter;
 mod masked;
 mod packed;
 mod planes;

@@ -43,7 +43,7 @@ pub(crate) fn write<W: Word>(words: &[W], values: &mut Vec<u8>, out: &mut [u8]) 
     Some(header.len() + count * EDGE_BYTES)
 }
 
-fn guess_fill<W: Word>(words: &[W]) -> W {
+pub(crate) fn guess_fill<W: Word>(words: &[W]) -> W {
     // An odd step, so that the samples do not all fall in one column.
     let pairs = words.windows(2).step_by((words.len() / SAMPLES) | 1);
     let mut repeated: Vec<W> =

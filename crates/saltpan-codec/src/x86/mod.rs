@@ -3,15 +3,19 @@
 
 mod avx2;
 mod avx512;
+mod filtering;
+mod wavefront;
 
 use std::arch::x86_64::*;
 
 use bytemuck::{Pod, cast, pod_read_unaligned};
 
+use crate::filter::{Filter, Rows};
 use crate::packed::GROUP;
 use crate::recipe::Recipe;
 use crate::rice::{self, HEADER_BYTES, Header};
 use crate::unary::Quotients;
+use crate::word::as_words;
 
 /// The words that share a width.
 const GROUP_BYTES: usize = 4 * GROUP;
@@ -26,6 +30,45 @@ pub(crate) struct OnePass {
     row_bytes: usize,
     /// Likewise for the code with AVX-512.
     has_avx512: bool,
+}
+
+/// Proof that the processor has AVX2 and fused multiplication, which filters need.
+pub(crate) struct Fma(());
+
+impl Fma {
+    pub fn new() -> Option<Self> {
+        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(Self(()))
+    }
+
+    pub fn apply<'a>(
+        &self,
+        filter: &Filter,
+        words: &[[u8; 4]],
+        rows: &mut Rows,
+        room: &'a mut Vec<u64>,
+    ) -> Option<&'a [u8]> {
+        let room: &mut [u32] = as_words(room, words.len() + 3 * wavefront::LANES);
+        let lead = room.as_ptr().align_offset(64).min(2 * wavefront::LANES);
+        let residues = &mut room[lead..];
+        // SAFETY: `new` found which instructions the processor has.
+        let suits = unsafe {
+            match filter.fill {
+                Some(_) => filtering::apply::<true>(filter, words, rows, residues),
+                None => filtering::apply::<false>(filter, words, rows, residues),
+            }
+        };
+        suits.then(|| bytemuck::cast_slice(&residues[..words.len()]))
+    }
+
+    pub fn restore(&self, filter: &Filter, frame: &mut [[u8; 4]], rows: &mut Rows) {
+        // SAFETY: `new` found which instructions the processor has.
+        unsafe {
+            match filter.fill {
+                Some(_) => wavefront::restore::<true>(filter, frame, rows),
+                None => wavefront::restore::<false>(filter, frame, rows),
+            }
+        }
+    }
 }
 
 /// Calls a function with the recipe's orders, and whether it is a Rice code, as constants.
@@ -191,6 +234,49 @@ mod tests {
     use super::*;
     use crate::{packed, predict};
 
+    /// Anything at all, zeros, or a wave with some noise.
+    fn any_value(at: usize, kind: u8, noise: u32) -> u32 {
+        match kind {
+            0 => noise,
+            1 => 0,
+            2 => 1 << 31,
+            _ => ((at as f32 / 9.0).cos() * 20.0).to_bits() ^ noise & 0xfff,
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(300))]
+
+        #[test]
+        fn a_filter_is_undone_alike_in_order_and_as_a_wavefront(
+            row_words in prop_oneof![32usize..80, crate::filter::ROW_WORDS],
+            [along, across] in prop::array::uniform2(prop::array::uniform4(-4f32..4.0)),
+            fill in prop::option::of(prop_oneof![Just(0), Just(f32::NAN.to_bits()), any::<u32>()]),
+            land in prop::collection::vec((0usize..16384, 1usize..900), 0..9),
+            odd in prop::collection::vec((0usize..16384, 0u8..3, any::<u32>()), 0..3),
+            seed in any::<u64>(),
+        ) {
+            let filter = Filter { weights: crate::filter::Weights { along, across }, row_words, fill };
+            let noise = |at: usize| xxhash_rust::xxh3::xxh3_64_with_seed(&at.to_le_bytes(), seed) as u32;
+            let mut words = Vec::from_iter((0..crate::FRAME_BYTES / 4).map(|at| any_value(at, 3, noise(at))));
+            for (start, len) in land {
+                words.iter_mut().skip(start).take(len).for_each(|word| *word = fill.unwrap_or(0));
+            }
+            odd.iter().for_each(|&(at, kind, noise)| words[at] = any_value(at, kind, noise));
+            let (frame, rows, room): (&[u8], _, _) = (cast_slice(&words), &mut Rows::default(), &mut Vec::new());
+            let Some(residues) = filter.apply(frame, rows, room) else {
+                prop_assert!(!odd.is_empty() || !Filter::is_quick());
+                return Ok(());
+            };
+            let (mut first, mut second) = (residues.to_vec(), residues.to_vec());
+            // What an earlier frame left in the work space must not matter.
+            rows.room(1 << 15).fill(f32::NAN);
+            filter.restore(&mut first, rows);
+            filter.restore_in_order(second.as_chunks_mut().0, rows);
+            prop_assert!(first == frame && second == frame);
+        }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(3000))]
 
@@ -199,7 +285,7 @@ mod tests {
             (along, across, row_words, rice) in (0u8..=2, 0u8..=2, 8u16..150, any::<bool>()),
             groups in prop::collection::vec((0u32..=32, 0u32..12, any::<[u32; 32]>()), 0..40),
         ) {
-            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true, masked: false, rice };
+            let recipe = Recipe { word_bytes: 4, along, across, row_words, packed: true, masked: false, rice, filtered: false };
             // Made from residues, so that every width occurs with every prediction. Most words of a
             // group are narrower by its `drop`, so that quotients of every size occur.
             let narrow = |(width, drop, words): (u32, u32, [u32; 32])| {
