@@ -235,6 +235,9 @@ impl Trap {
     ) -> rustix::io::Result<Mapping> {
         crate::mapping::hide_from_children(mapping.addresses())?;
         if let Mechanism::Userfault(userfault) = &self.mechanism {
+            if rights == Rights::Read && is_private {
+                crate::mapping::fault_without_tables(mapping.addresses());
+            }
             userfault.register(&mapping, rights, is_private)?;
         }
         Ok(mapping)
