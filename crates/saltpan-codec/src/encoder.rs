@@ -168,8 +168,10 @@ impl Encoder {
         if last.is_none() && new.is_none() {
             return len;
         }
-        // A filter is slower, so it must save a thirty-second to be taken up. Then it need only break even.
-        let most_bytes = len.min(FRAME_BYTES) / 32 * if last.is_some() { 32 } else { 31 };
+        // A filter is a little slower than a Rice code, so it must save more to be taken up. Then it need
+        // only break even.
+        let sixty_fourths = if last.is_some() { 0 } else { 1 + 2 * usize::from(!recipe.rice) };
+        let most_bytes = len.min(FRAME_BYTES) / 64 * (64 - sixty_fourths);
         let best = self.work.best_filter(frame, last.into_iter().chain(new), most_bytes);
         let is_on_trial = |it: &Fitted| it.losses < MAX_LOSSES && !is_due;
         let loser = last.filter(is_on_trial).map(|it| Fitted { losses: it.losses + 1, ..it });

@@ -6,8 +6,10 @@
 use crate::packed::GROUP;
 use crate::word::Word;
 
-/// The fill value is the commonest of this many samples that equal their neighbour.
-const SAMPLES: usize = 64;
+/// The fill value is the commonest of this many samples that equal their neighbour. A few islands need
+/// the second number. To miss those would end the mask for all later frames.
+const SAMPLES: [usize; 2] = [64, 2048];
+const CONVINCING_SAMPLES: usize = 3;
 const EDGE_BYTES: usize = size_of::<u16>();
 
 /// Writes the mask to `out`, and the other words to `values`, padded to whole groups. Says how much
@@ -44,13 +46,20 @@ pub(crate) fn write<W: Word>(words: &[W], values: &mut Vec<u8>, out: &mut [u8]) 
 }
 
 pub(crate) fn guess_fill<W: Word>(words: &[W]) -> W {
-    // An odd step, so that the samples do not all fall in one column.
-    let pairs = words.windows(2).step_by((words.len() / SAMPLES) | 1);
-    let mut repeated: Vec<W> =
-        pairs.filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
-    repeated.sort_unstable();
-    let commonest = repeated.chunk_by(W::eq).max_by_key(|run| run.len());
-    commonest.map_or(W::default(), |run| run[0])
+    let mut commonest = (0, W::default());
+    for samples in SAMPLES {
+        // An odd step, so that the samples do not all fall in one column.
+        let pairs = words.windows(2).step_by((words.len() / samples) | 1);
+        let mut repeated: Vec<W> =
+            pairs.filter(|pair| pair[0] == pair[1]).map(|pair| pair[0]).collect();
+        repeated.sort_unstable();
+        let runs = repeated.chunk_by(W::eq).map(|run| (run.len(), run[0]));
+        commonest = runs.max().unwrap_or(commonest);
+        if commonest.0 >= CONVINCING_SAMPLES {
+            break;
+        }
+    }
+    commonest.1
 }
 
 /// The mask of a frame that is being decoded.

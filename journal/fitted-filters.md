@@ -1,0 +1,81 @@
+# Fewer bytes: a fitted filter, in floating point
+
+**Problem.** The campaign's stencil waits for its disk, which moved 81 GB. [An earlier study](rice-coding.md) found that fitted filters save 1 to 1.6 bits of each value, where
+the spectrum of diffused noise promises 5, and that on real fields they save little or lose. It did not find out why.
+
+## Why they had failed
+
+They predicted the *bits* of the floats, as the codec's differences do. At each power of two the scale of those bits doubles, so a filter sees a kink. A filter with many weights
+spreads that over as many residues, and one large residue widens its whole group. Bits for each value with the Rice code, from NumPy, for one filter with 19 weights:
+
+| | Differences | Fitted to the bits | Fitted to the values |
+|---|--:|--:|--:|
+| Campaign T, sweeps 6; 15; 30 | 16.9; 13.8; 11.4 | 16.6; 13.3; 11.6 | 15.5; 11.1; 8.1 |
+| Campaign S, the same | 11.0; 7.8; 5.4 | 10.9; 7.2; 5.7 | 9.7; 5.9; 4.3 |
+
+So the prediction is now made in floating point, and only the residue is a difference of bits. It uses nothing but the frame itself: no other version, and no third axis.
+
+## How many weights
+
+One filter across rows and then one along them does as well as a full rectangle of weights, with 8 multiplications instead of 24. Land is left out. Bits for each value, from NumPy:
+
+| Weights along, across | Before | 2, 1 | 3, 2 | 4, 3 | **4, 4** | 6, 5 |
+|---|--:|--:|--:|--:|--:|--:|
+| Campaign T, sweep 15 | 13.7 | 13.0 | 11.6 | 10.9 | 10.5 | 10.0 |
+| Campaign S, sweep 15 | 7.8 | 7.3 | 6.0 | 5.9 | 5.9 | 5.9 |
+| A wave equation's field | 28.2 | 19.2 | 16.5 | 16.1 | 15.8 | 15.5 |
+| Stirred tracer | 15.2 | 14.6 | 13.8 | 13.4 | 13.2 | 13.0 |
+| NEMO's surface temperature | 11.7 | 11.0 | 11.0 | 11.0 | 11.0 | 11.0 |
+| Levitus T | 10.1 | 9.9 | 9.9 | 9.9 | 9.9 | 9.9 |
+
+The last two columns also gave the first rows filters of lower order. That saved 0.03 bits, and was not built. **Real archives need only three weights; the other five serve fields that a simulation
+resolves well,** and the campaign's is one. They cost five multiplications, in a loop that is bound by its loads and stores.
+
+## Measured
+
+`cargo run --release -p saltpan-codec --example codec_speed FILE ROW_BYTES`. The real fields are from the packages `iris-sample-data` and `ferret-datasets`. The tracer and the wave are small simulations in NumPy.
+
+| Ratio | Differences | With filters |
+|---|--:|--:|
+| Campaign T, sweeps 1, 3, 6, 10, 15, 22, 30 | 1.54, 1.74, 1.90, 2.11, 2.33, 2.57, 2.81 | 1.54, 1.78, 2.07, 2.49, 3.03, 3.73, 4.15 |
+| Campaign S, sweeps 3, 6, 10, 15, 30 | 2.54, 2.90, 3.47, 4.12, 5.96 | 2.63, 3.31, 4.43, 5.38, 7.19 |
+| Wave; stirred tracer | 1.24; 2.10 | 1.96; 2.40 |
+| With land: NEMO; ORCA2; OSTIA | 2.65; 1.92; 2.86 | 2.82; 2.00; 2.95 |
+| The Unified Model's potential temperature | 3.08 | 3.26 |
+| Levitus T and S, the ocean atlas, COADS, navy winds, four more fields of the Unified Model | | The same: no filter is chosen, or it gains nothing |
+
+So **the campaign gains far more than real archives do**: they gain 3 to 6%, or nothing. Observed and interpolated fields are rough at the scale of their grid.
+
+The trial on NEMO showed an older fault. A frame with a few islands had no fill value among its 64 samples, so it got a recipe without a mask, and was so large that no later frame asked for another.
+More samples, taken only when the first are not convincing, took that file from **1.95 to 2.65**, before any filter.
+
+## Making it fast
+
+Encoding has no chain of dependence. In decoding each value needs those to its left and above it, and one such step takes 15 cycles. The options:
+
+| Lanes of a vector | Verdict |
+|---|---|
+| Eight distant parts of the frame | Each part's first five rows are badly predicted, and a part has eight. |
+| Eight strips of columns | Each strip's first columns are, which costs about 0.2 bits, and more for short rows. |
+| Two stages of whole numbers, one for each axis | No wavefront is needed, but the second stage has the kinks again. |
+| **Eight rows, each a column behind the one above, and all such bands at once** | Built. It loses no bits, and costs two transpositions. |
+
+The first two and the third were only reckoned. GB/s of one core for campaign T at sweep 15, to encode and decode, on a crowded machine (each frame's quickest round):
+
+| | AVX2 | AVX-512 |
+|---|--:|--:|
+| Differences, before | 5.1 and 4.7 | 6.4 and 6.7 |
+| … with shuffles of sixteen quotients, not eight | 5.5 and 5.4 | 8.5 and 8.8 |
+| A filter, first attempt | 3.3 and 2.7 | 3.3 and 2.2 |
+| **A filter** | **4.5 and 4.7** | **5.9 and 5.3** |
+
+The first row's last figures are low only by the machine's noise: that code did not change. The first attempt relied on the compiler to unroll loops and inline closures, and it did neither.
+**With AVX-512 a filtered frame decodes 40% more slowly than before,** since the filter uses only AVX2. Other processors decode it in order, and never choose it.
+
+A fit takes about 0.3 ms. The first comes after 1 MiB of a range, so small commits make none, and later ones at most every 64 MiB.
+
+**Exactness.** IEEE 754 fixes each result but a NaN's, so a frame in which any prediction is a NaN is not filtered. Nor is a subnormal field, on which some processors are very slow.
+The vector code is tested against the code in order, and a stored frame against both.
+
+## In the campaign
+
