@@ -110,3 +110,16 @@ impl<'a> Mask<'a> {
         self.edges.iter().map(offset).chain([self.frame_len])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_fill_value_of_small_islands_is_found_although_the_first_samples_show_another() {
+        let mut words = Vec::from_iter(0..16384u32);
+        words[258] = 257;
+        words.chunks_exact_mut(257).step_by(4).for_each(|row| row[100..112].fill(1 << 30));
+        assert_eq!(guess_fill(&words), 1 << 30);
+    }
+}

@@ -5,8 +5,7 @@ use saltpan_codec::{Decoder, Encoder, FRAME_BYTES, Grain, Learnt};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FRAME_WORDS: usize = FRAME_BYTES / 4;
-/// Flags in the second byte of a frame.
-const MASKED: u8 = 1 << 5;
+/// The flag in a frame's second byte.
 const FILTERED: u8 = 1 << 7;
 
 /// Twenty plane waves, none shorter than nine cells. It takes the same bits on any machine.
@@ -128,18 +127,4 @@ proptest! {
         flips.iter().for_each(|&(at, bits)| encoded[at / 64 % encoded_len.min(4 << (at % 16))] ^= bits);
         Decoder::default().decode(&mut &encoded[..], &mut vec![0; len]);
     }
-}
-
-/// The few fill values of the first frame lie between its samples. It once chose a recipe without a mask,
-/// and was so large that no later frame seemed to need another.
-#[test]
-fn a_frame_with_only_small_islands_is_masked_too() {
-    let mut field = waves(257, 1);
-    field.iter_mut().for_each(|value| *value += 100.0);
-    let sea_bytes = encode(&field, 257)[0].as_ref().unwrap().len();
-    for row in field.chunks_exact_mut(257) {
-        [40, 100, 160, 220].into_iter().for_each(|start| row[start..start + 3].fill(1e20));
-    }
-    let frame = encode(&field, 257).remove(0).unwrap();
-    assert!(frame[1] & MASKED != 0, "{} bytes, and {sea_bytes} without islands", frame.len());
 }
