@@ -75,7 +75,8 @@ The first row's last figures are low only by the machine's noise: that code did 
 A fit takes about 0.3 ms. The first comes after 1 MiB of a range, so small commits make none, and later ones at most every 64 MiB.
 
 **Exactness.** IEEE 754 fixes each result but a NaN's, so a frame in which any prediction is a NaN is not filtered. Nor is a subnormal field, on which some processors are very slow.
-The vector code is tested against the code in order, and a stored frame against both.
+Programs run the encoder too, to foresee a write's size, and their threads may trap or round otherwise. So the codec sets the default mode, and puts theirs back.
+The vector code is tested against the code in order, and a stored frame must go on decoding.
 
 ## In the campaign
 

@@ -45,7 +45,7 @@ pub(crate) fn announce_by_sample(
 /// the quarter of them that shrink least count as nothing.
 fn least_stored_bytes(grain: Grain, bytes: &[u8]) -> u64 {
     let (frames, mut encoder) =
-        (bytes.len() / FRAME_BYTES / SAMPLES, Encoder::new(grain, Learnt::default()));
+        (bytes.len() / FRAME_BYTES / SAMPLES, Encoder::new(grain, Learnt::for_samples()));
     let stored_len = |stretch: usize| {
         // A fixed step could meet the same rows of every field.
         let within = XxHash3_128::oneshot(&stretch.to_le_bytes()) as usize % frames;

@@ -3,7 +3,7 @@
 use bytemuck::{cast_slice, cast_slice_mut, try_cast_slice_mut};
 use multiversion::multiversion;
 
-use crate::filter::{Filter, Rows};
+use crate::filter::{Filter, Rows, with_default_floats};
 use crate::masked::Mask;
 use crate::recipe::{RECIPE_BYTES, Recipe};
 use crate::unary::Quotients;
@@ -30,7 +30,7 @@ impl Decoder {
         }
         let filter = Filter::read(recipe, encoded).filter(|_| frame.len() == FRAME_BYTES)?;
         self.decode_words(recipe, encoded, frame)?;
-        filter.restore(frame, &mut self.rows);
+        with_default_floats(|| filter.restore(frame, &mut self.rows));
         Some(())
     }
 

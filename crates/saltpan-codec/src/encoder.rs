@@ -3,7 +3,7 @@
 use bytemuck::{cast_slice, cast_slice_mut, try_cast_slice};
 use multiversion::multiversion;
 
-use crate::filter::{self, Filter, Rows, Weights};
+use crate::filter::{self, Filter, Rows, Weights, with_default_floats};
 use crate::recipe::{RECIPE_BYTES, Recipe, WORD_BYTES};
 use crate::unary::Quotients;
 use crate::word::{Word, as_words, with_word};
@@ -62,6 +62,11 @@ struct Fitted {
 }
 
 impl Learnt {
+    /// For an encoder that is shown samples of a long write. It fits a filter at once.
+    pub fn for_samples() -> Self {
+        Self { frames: FIRST_FIT_FRAMES, ..Self::default() }
+    }
+
     fn is_fit_due(&self) -> bool {
         let wait =
             self.fitted_at.saturating_mul(3).clamp(FIRST_FIT_FRAMES, MAX_FRAMES_BETWEEN_FITS);
@@ -117,7 +122,7 @@ impl Encoder {
         }
         let failures = self.learnt.failures;
         let len = match frame.len() {
-            FRAME_BYTES => self.encode_whole(frame),
+            FRAME_BYTES => with_default_floats(|| self.encode_whole(frame)),
             _ => self.encode_unfiltered(frame),
         };
         if len > LARGEST_ENCODED_BYTES {

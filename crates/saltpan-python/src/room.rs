@@ -57,7 +57,7 @@ pub fn room(py: Python<'_>, connection: &Connection, uid: u32) -> PyResult<Optio
 /// What the pool's compression leaves of these rows.
 #[pyfunction]
 pub fn compressed_bytes(rows: &[u8], item_bytes: u64, row_bytes: u64) -> usize {
-    let mut encoder = Encoder::new(Grain { item_bytes, row_bytes }, Learnt::default());
+    let mut encoder = Encoder::new(Grain { item_bytes, row_bytes }, Learnt::for_samples());
     let frames = rows.chunks(FRAME_BYTES);
     frames.map(|frame| encoder.encode(frame).map_or(frame.len(), <[u8]>::len)).sum()
 }

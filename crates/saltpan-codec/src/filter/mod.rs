@@ -63,6 +63,19 @@ impl Rows {
     }
 }
 
+/// Does some work with IEEE 754's rounding and subnormal numbers, and with no traps. A program's own thread
+/// may have other settings, as after `-ffast-math` or `-ffpe-trap`. It gets those back, and its flags.
+pub(crate) fn with_default_floats<T>(work: impl FnOnce() -> T) -> T {
+    /// The compiler cannot move arithmetic out of this, past the changes of settings.
+    #[inline(never)]
+    fn apart<T>(work: impl FnOnce() -> T) -> T {
+        std::hint::black_box(std::hint::black_box(work)())
+    }
+    #[cfg(target_arch = "x86_64")]
+    let _settings = crate::x86::DefaultFloats::new();
+    apart(work)
+}
+
 impl Weights {
     /// What the steps above, nearest first, predict of a step.
     #[inline(always)]

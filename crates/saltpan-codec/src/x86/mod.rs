@@ -32,6 +32,30 @@ pub(crate) struct OnePass {
     has_avx512: bool,
 }
 
+/// Gives the thread the default settings for floats while it lives. It holds the thread's own.
+pub(crate) struct DefaultFloats(u32);
+
+impl DefaultFloats {
+    pub fn new() -> Self {
+        Self(swap_float_settings(0x1f80))
+    }
+}
+
+impl Drop for DefaultFloats {
+    fn drop(&mut self) {
+        swap_float_settings(self.0);
+    }
+}
+
+fn swap_float_settings(new: u32) -> u32 {
+    let mut old = 0;
+    // SAFETY: both point to 32 bits. The settings are those that Rust assumes, or what the caller had.
+    unsafe {
+        std::arch::asm!("stmxcsr [{}]", "ldmxcsr [{}]", in(reg) &raw mut old, in(reg) &raw const new, options(nostack));
+    }
+    old
+}
+
 /// Proof that the processor has AVX2 and fused multiplication, which filters need.
 pub(crate) struct Fma(());
 
@@ -233,6 +257,34 @@ mod tests {
 
     use super::*;
     use crate::{packed, predict};
+
+    #[test]
+    fn a_thread_that_traps_and_rounds_otherwise_gets_the_same_frames_and_keeps_its_settings() {
+        use crate::{Decoder, Encoder, FRAME_BYTES, Grain, Learnt};
+        let mut words = Vec::from_iter((0..FRAME_BYTES / 2).map(|at| any_value(at, 3, 0)));
+        // A signalling NaN, in the second frame.
+        words[FRAME_BYTES / 3] = 0x7f80_0001;
+        let frames = |settings: u32| {
+            let grain = Grain { item_bytes: 4, row_bytes: 400 };
+            let (mut encoder, own) =
+                (Encoder::new(grain, Learnt::for_samples()), swap_float_settings(settings));
+            let frames = cast_slice::<_, u8>(&words).chunks(FRAME_BYTES).map(|frame| {
+                let (encoded, mut back) =
+                    (encoder.encode(frame).unwrap().to_vec(), vec![0; FRAME_BYTES]);
+                assert!(
+                    Decoder::default().decode(&mut &encoded[..], &mut back).is_some()
+                        && back == frame
+                );
+                encoded
+            });
+            let frames = Vec::from_iter(frames);
+            assert_eq!(swap_float_settings(own), settings);
+            frames
+        };
+        // Every trap, rounding towards zero, and no subnormal numbers.
+        assert!(frames(0xe040) == frames(0x1f80));
+        assert_eq!(frames(0x1f80)[0][1] >> 7 == 1, Filter::is_quick());
+    }
 
     /// Anything at all, zeros, or a wave with some noise.
     fn any_value(at: usize, kind: u8, noise: u32) -> u32 {
