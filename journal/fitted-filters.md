@@ -80,3 +80,11 @@ The vector code is tested against the code in order, and a stored frame must go 
 
 ## In the campaign
 
+All 30 sweeps, in GB. Load does not change these.
+
+| | Written | Read by the stencil | Read by the analyses |
+|---|--:|--:|--:|
+| Differences, two runs | 62.5, 62.5 | 18.6, 17.0 | 1.0, 0.3 |
+| Filters | 51.4 | 9.3 | 0.0 |
+
+A quarter fewer bytes reach the disk. The reads fall by more, since the cache holds a larger share, and from about sweep 15 all of the field.
