@@ -175,9 +175,10 @@ class StandIns:
         def healthy() -> bool:
             status = self.status()
             nodes = status["nodes"]
+            keepers = sum(not node.get("programs_only") for node in nodes)
             return (
                 all(node["state"] == "up" and node["pid"] for node in nodes)
-                and sum(node["voter"] for node in nodes) >= min(5, len(nodes))
+                and sum(node["voter"] for node in nodes) >= min(5, keepers)
                 and status["under_protected_bytes"] == status["lost_bytes"] == 0
             )
 

@@ -48,6 +48,20 @@ tests:
           - {labels: '{alertname="SaltpanSlowNode"}', value: 1}
           - {labels: '{alertname="SaltpanUnauthenticatedPeers"}', value: 1}
 
+  - name: a node that only runs programs may be down, slow or full
+    interval: 1m
+    input_series:
+      - {series: 'saltpan_directory_available{instance="a"}', values: 1x60}
+      - {series: 'saltpan_pool_programs_only_nodes{instance="a", state="down"}', values: 1x60}
+      - {series: 'saltpan_flash_used_bytes{instance="a"}', values: 50x60}
+      - {series: 'saltpan_flash_capacity_bytes{instance="a"}', values: 100x60}
+      - {series: 'saltpan_programs_only{instance="login"}', values: 1x60}
+      - {series: 'saltpan_flash_used_bytes{instance="login"}', values: 50x60}
+      - {series: 'saltpan_flash_slow{instance="login"}', values: 1x60}
+      - {series: 'saltpan_answers_slow{instance="login"}', values: 1x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 35m, exp_samples: []}
+
   - name: a pool with no quorum pages once, not once for each node
     interval: 1m
     input_series:

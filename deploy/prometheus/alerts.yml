@@ -52,7 +52,7 @@ groups:
           summary: "{{ $labels.instance }} runs, but cannot reach the directory as others can."
 
       - alert: SaltpanFlashNearlyFull
-        expr: sum(saltpan_flash_used_bytes) / sum(saltpan_flash_capacity_bytes) > 0.85
+        expr: sum(saltpan_flash_used_bytes unless saltpan_programs_only == 1) / sum(saltpan_flash_capacity_bytes) > 0.85
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -79,14 +79,14 @@ groups:
           summary: "{{ $labels.instance }} took {{ $value | humanize }} drive writes in the last day. See `saltpan wear`."
 
       - alert: SaltpanSlowDisk
-        expr: saltpan_flash_slow == 1
+        expr: saltpan_flash_slow == 1 unless saltpan_programs_only == 1
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} is far slower than the others'. The pool is avoiding it."
 
       - alert: SaltpanSlowNode
-        expr: saltpan_answers_slow == 1
+        expr: saltpan_answers_slow == 1 unless saltpan_programs_only == 1
         for: 5m
         labels: {severity: ticket}
         annotations:

@@ -61,6 +61,12 @@ def main():
     option(
         "--ballast", type=int, default=128, help="MiB of data that only repair and drain work on"
     )
+    option(
+        "--login",
+        action="store_true",
+        help="add a programs_only node, which clients use too, and which fails besides the others; "
+        "it leaves out the faults that give the pool new addresses",
+    )
     option("--known", nargs="*", default=(), help="kinds of violation that are not to fail the run")
     option("--mutate", action="store_true", help="with --judge: show that the check can fail")
     args = parser.parse_args()

@@ -25,6 +25,17 @@ from .stamps import FAMILIES, attribute, extent, index, pack, stamp, whole
 COMMAND = shutil.which("saltpan", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
 
 USERS = (60001, 60002)
+# With `--login`, these roles make some of their calls on a node that only runs programs.
+COMMUTERS = (
+    "cutter",
+    "sweeper",
+    "reader",
+    "holder",
+    "appender",
+    "forecaster",
+    "scratcher",
+    "browser",
+)
 
 
 class Abort(Exception):
@@ -54,6 +65,8 @@ class Client:
         self.nodes, self.log = nodes, Log(dir, f"{life}-{role}")
         self.draw = random.Random(f"{seed} {role} {number} {life}")
         self.home = random.Random(f"{seed} {role} {number}").randrange(nodes)
+        if role in COMMUTERS and number == 1:
+            self.home = int(os.environ.get("RECORD_CHECK_LOGIN", self.home))
         self.calls, self.pools, self.handles = itertools.count(life << 18), {}, {}
         self.bell = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
 
@@ -66,6 +79,9 @@ class Client:
         return os.environ.get("RECORD_CHECK_DATASETS", "days,casts").split(",")
 
     def any_node(self):
+        login = os.environ.get("RECORD_CHECK_LOGIN")
+        if login and self.role in COMMUTERS and self.draw.random() < 0.3:
+            return int(login)
         return self.draw.randrange(self.nodes)
 
     def pool(self, node):

@@ -39,20 +39,22 @@ class Cluster:
         self.processes, self.spaces, self.tables = {}, [], itertools.count()
         self.command, room = args.command or COMMAND, range(args.nodes + 2)
         self.spares, self.outside = list(room[args.nodes :]), len(room)
+        # A node that only runs programs. It is not among `nodes`, and is no loss when it is struck.
+        self.login = [self.outside + 1] * getattr(args, "login", False)
         if self.has_net:
             assert len(Path("/proc/net/route").read_text().splitlines()) <= 1, "not our own network"
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
             shell("ip link set lo up")  # For Dask's scheduler.
-            self.spaces = [self.add_space(node) for node in (*room, self.outside)]
+            self.spaces = [self.add_space(node) for node in (*room, self.outside, *self.login)]
         own = "127.{}.{}.{}".format(*(os.getpid() | 1 << 23).to_bytes(3))  # No other test's.
         address = lambda n: f"10.0.{n}.2:7461" if self.has_net else f"{own}:{7461 + n}"
         addresses, self.outside_address = [*map(address, room)], address(self.outside)
         self.memory = memory = args.memory.split(",")
         self.directory_room_bytes = (min(map(mib, memory[: args.nodes])) << 20) // 4
-        for n in room:
+        for n in (*room, *self.login):
             settings = {
                 "id": n,
-                "address": addresses[n],
+                "address": address(n),
                 "domain": f"node-{n}",
                 "seeds": addresses[:-2],
                 "log": "text",
@@ -70,6 +72,7 @@ class Cluster:
             }
             settings |= {"flash_cache": args.flash_cache if n % 2 else "0B"}
             settings |= {"metrics": "0.0.0.0:9461"} if self.has_net else {}
+            settings |= {"programs_only": True} if n in self.login else {}
             text = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
             for name in ("cold", "flaky"):
                 Path(dir, name).mkdir(exist_ok=True)
@@ -279,7 +282,15 @@ class Cluster:
     def status(self, via):
         done = self.run(via, "status", "--json")
         status = json.loads(done.stdout) if done and done.stdout.startswith("{") else None
-        return status if status and status["under_protected_bytes"] is not None else None
+        if not status or status["under_protected_bytes"] is None:
+            return None
+        for own in (each for each in status["nodes"] if each["id"] in self.login):
+            held_bytes = status["held_bytes"].get(str(own["id"]))
+            alarms = [it for it in status["problems"] if f"node ({own['id']}) down" in it]
+            counts = [own["voter"], held_bytes, own.get("flash_capacity_bytes"), alarms]
+            self.log(login=own["id"], counts=counts if any(counts) else None, t=now())
+            status["login"] = own["state"] == "up" and own["answering"]
+        return status | {"nodes": [it for it in status["nodes"] if it["id"] not in self.login]}
 
 
 class Trouble(Exception):

@@ -43,6 +43,7 @@ class Nemesis:
         on_request = [*self.slow, *self.OF_DRIVES * (args.drives > 1)]
         self.singles = [k for k in singles + on_request if k in wanted] or singles
         episodes = [k for k in self.EPISODES + self.ON_REQUEST if k in wanted] or self.EPISODES
+        episodes = [k for k in episodes if not (cluster.login and k.startswith("move-"))]
         self.deck = (
             k for _ in itertools.count() for k in self.draw.sample(episodes, len(episodes))
         )
@@ -209,7 +210,8 @@ class Nemesis:
             self.bell.settimeout(1)
             with contextlib.suppress(TimeoutError):
                 role, node, life = self.bell.recv(99).decode().split()
-                if role in roles and int(node) not in {each["node"] for each in self.harms}:
+                taken = {*self.cluster.login, *(each["node"] for each in self.harms)}
+                if role in roles and int(node) not in taken:
                     time.sleep(self.draw.random() * (0.15 if role == "forecaster" else 0.004))
                     return int(node), int(life)
         return self.aim("any"), None
@@ -217,17 +219,39 @@ class Nemesis:
     def play(self, name=None):
         name, start, self.harms = name or next(self.deck), now(), []
         is_beyond, mended = name in self.BEYOND, start
+        besides = self.strike_login() if name in Nemesis.EPISODES else []
         try:
             getattr(self, name.replace("-", "_"))()
             self.mend()
             mended = now()
             if name != "destroy":
                 self.await_protection()
+                self.await_login()
         finally:
+            self.harms += besides
             times = {"t0": start, "mended": mended, "t1": now()}
             self.log(episode=name, harms=self.harms, beyond=is_beyond, **times)
         hit = " ".join(f"{each['kind']}:{each['node']}" for each in self.harms[:6])
         print(f"{start:.0f} {name} {hit}; whole again after {now() - mended:.0f} s", flush=True)
+
+    def strike_login(self):
+        """Besides an episode's own harms, which are as many as the pool can take."""
+        kinds = [k for k in ("kill", "restart", "pause", "wipe", "isolate") if k in self.singles]
+        for n in self.cluster.login:
+            if kinds and self.draw.random() < 0.7:
+                self.strike(self.draw.choice(kinds), n)
+        besides, self.harms = self.harms, []
+        return besides
+
+    def await_login(self):
+        deadline = now() + RECOVERY_S
+        for n in self.cluster.login:
+            while not (self.cluster.status(n) or {}).get("login"):
+                if now() > deadline:
+                    raise Trouble(
+                        163, f"node {n}, which only runs programs, is not back in service"
+                    )
+                time.sleep(0.4)
 
     def hold(self):
         time.sleep(self.draw.choice([0.5, 3, 5, 7, 12]))

@@ -172,7 +172,11 @@ def record(args, dir):
         shutil.copytree(dir / "node-0", dir / "node-0.first")
         cluster.start(*cluster.nodes)
         cluster.await_resume(0)
+        for n in cluster.login:
+            cluster.start(n)
+            os.environ["RECORD_CHECK_LOGIN"] = str(n)
         nemesis.await_protection()
+        nemesis.await_login()
         threading.Thread(target=watch_room, args=(cluster, log), daemon=True).start()
         crew.alone("founder")
         crew.start()

@@ -248,6 +248,7 @@ fn lack_of_room(report: &Report, directory: &DirectoryStatus) -> Option<String> 
     let takes_shards = |node: &&Node| {
         node.state == NodeState::Up
             && node.counter("directory_only") == 0
+            && !node.programs_only
             && node.counter(NO_DRIVE) == 0
     };
     let up = || report.nodes.iter().filter(takes_shards);
@@ -272,6 +273,7 @@ mod tests {
         let counters = [("ready".into(), 1), ("flash_capacity_bytes".into(), capacity_bytes)];
         let nodes = (0..=others_up).map(|id| NodeStatus {
             is_directory_only: false,
+            programs_only: Default::default(),
             id: NodeId(id),
             state: if id == 0 { NodeState::Draining } else { NodeState::Up },
             address: String::new(),

@@ -103,6 +103,7 @@ mod tests {
             instance,
             state: NodeState::Up,
             capacity_bytes: 0,
+            programs_only: Default::default(),
         }
     }
 

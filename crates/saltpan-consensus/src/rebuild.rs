@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use raft::prelude::{Entry, EntryType};
 use saltpan_directory::{Directory, Replay};
-use saltpan_proto::directory::{Command, Membership, NodeState};
+use saltpan_proto::directory::{Command, Membership};
 use saltpan_proto::{Error, NodeId, PoolId, Result, Version, schema};
 use saltpan_runtime::Disk;
 use serde::{Deserialize, Serialize};
@@ -154,11 +154,11 @@ async fn poll_for_objection(shared: &Shared, order: Order, logged: &Membership) 
     }
 }
 
-/// The other members that do not answer. One that is drained has no part in any directory.
+/// The other members that do not answer. One that keeps nothing has no part in any directory.
 fn missing(node: NodeId, poll: &RecoveryPoll, logged: &Membership) -> BTreeSet<NodeId> {
     let PoolView { membership, voter_set, .. } = poll.view;
     let newest = if logged.changed > membership.changed { logged } else { membership };
-    let members = newest.members.iter().filter(|it| it.1.state != NodeState::Drained);
+    let members = newest.members.iter().filter(|it| !it.1.keeps_nothing());
     let all = members.map(|(&member, _)| member).chain(voter_set.all_voters());
     all.filter(|member| *member != node && !poll.reports.contains_key(member)).collect()
 }

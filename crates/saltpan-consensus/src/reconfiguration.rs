@@ -179,8 +179,8 @@ impl Observation<'_> {
     }
 
     fn is_leaving(&self, node: NodeId) -> bool {
-        let state = self.membership.members.get(&node).map(|member| member.state);
-        matches!(state, Some(NodeState::Draining | NodeState::Drained))
+        let member = self.membership.members.get(&node);
+        member.is_some_and(|it| it.state == NodeState::Draining || it.keeps_nothing())
     }
 
     fn is_prepared(&self, node: NodeId) -> bool {
@@ -239,6 +239,7 @@ mod tests {
                 instance: 1,
                 state: NodeState::Up,
                 capacity_bytes: u64::from(!is_dedicated),
+                programs_only: Default::default(),
             });
             let members = (0..).zip(&are_dedicated).map(member).collect();
             let membership = Membership { members, ..Membership::default() };
@@ -268,6 +269,7 @@ mod tests {
                     _ => NodeState::Up,
                 },
                 capacity_bytes: 1 << 30,
+                programs_only: Default::default(),
             };
             let members = (0..).map(NodeId).zip(nodes.iter().map(member)).collect();
             let membership = Membership { members, ..Membership::default() };

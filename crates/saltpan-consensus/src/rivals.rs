@@ -135,7 +135,7 @@ fn is_outnumbered(own: &Standing, other: &Standing) -> bool {
 }
 
 pub(crate) fn is_up(member: &Member) -> bool {
-    member.state != NodeState::Down && member.state != NodeState::Drained
+    member.state != NodeState::Down && !member.keeps_nothing()
 }
 
 /// Why a node that has made this ruling about `other` may be of no use, for the operator.

@@ -73,6 +73,7 @@ fn main() {
         domain: "0".into(),
         capacity_bytes: 1 << 40,
         directory_bytes: 1 << 40,
+        programs_only: false,
     };
     apply(directory, join);
     apply(directory, Command::Ready { node: NODE, incarnation: INCARNATION });

@@ -265,12 +265,22 @@ impl Directory {
                 domain,
                 capacity_bytes,
                 directory_bytes,
+                programs_only,
             } => {
                 let incarnation = Incarnation(self.version.0);
                 let is_kept_out = self.nodes.is_kept_out(node);
                 let state = if is_kept_out { NodeState::Drained } else { NodeState::Joining };
-                let member =
-                    Member { address, domain, incarnation, instance, state, capacity_bytes };
+                let (programs_only, capacity_bytes) =
+                    self.nodes.grant(node, programs_only, capacity_bytes);
+                let member = Member {
+                    address,
+                    domain,
+                    incarnation,
+                    instance,
+                    state,
+                    capacity_bytes,
+                    programs_only,
+                };
                 self.join(node, after, member, directory_bytes)
             }
             Command::Rejoin { node, after, instance } => self.rejoin(node, after, instance),

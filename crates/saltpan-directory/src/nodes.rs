@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use saltpan_proto::directory::{Member, Membership, NodeState};
+use saltpan_proto::directory::{Member, Membership, NodeState, ProgramsOnly};
 use saltpan_proto::job::JobAttempt;
 use saltpan_proto::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,7 @@ pub(crate) struct Lapse {
 pub(crate) struct Contribution {
     domain: String,
     capacity_bytes: u64,
+    is_programs_only: bool,
     directory_bytes: u64,
     drain: Option<Version>,
     leaving_state: Option<NodeState>,
@@ -69,13 +70,45 @@ impl Nodes {
     }
 
     pub fn contribution(&self, node: NodeId) -> Option<Contribution> {
-        let &Member { ref domain, capacity_bytes, state, .. } =
-            self.membership.members.get(&node)?;
+        let member = self.membership.members.get(&node)?;
+        let (&Member { ref domain, capacity_bytes, state, .. }, is_programs_only) =
+            (member, member.is_programs_only());
         let &NodeRecord { directory_bytes, drain, .. } = self.records.get(&node)?;
         let leaving_state =
             matches!(state, NodeState::Draining | NodeState::Drained).then_some(state);
         let domain = domain.clone();
-        Some(Contribution { domain, capacity_bytes, directory_bytes, drain, leaving_state })
+        Some(Contribution {
+            domain,
+            capacity_bytes,
+            is_programs_only,
+            directory_bytes,
+            drain,
+            leaving_state,
+        })
+    }
+
+    /// What a joining node becomes, and the flash that then counts. A setting alone never takes a node's
+    /// shards or vote away: the node may have lost its disk, and with that its knowledge of them.
+    pub fn grant(
+        &self,
+        node: NodeId,
+        programs_only: bool,
+        offered_bytes: u64,
+    ) -> (ProgramsOnly, u64) {
+        match self.membership.members.get(&node).filter(|it| !it.keeps_nothing()) {
+            _ if !programs_only => (ProgramsOnly::No, offered_bytes),
+            Some(known) => (ProgramsOnly::AfterDrain, known.capacity_bytes),
+            None => (ProgramsOnly::Yes, 0),
+        }
+    }
+
+    pub fn is_programs_only(&self, node: NodeId) -> bool {
+        self.membership.members.get(&node).is_some_and(Member::is_programs_only)
+    }
+
+    /// Whether a node's shards count as copies. Those that one which only runs programs may have left do not.
+    pub fn serves_shards(&self, node: NodeId) -> bool {
+        self.state(node).is_some_and(NodeState::serves) && !self.is_programs_only(node)
     }
 
     /// The node's present or last incarnation, 0 if it has had none.
@@ -157,10 +190,9 @@ impl Nodes {
     pub fn liveness(&self) -> Liveness {
         let members = &self.membership.members;
         let in_pool = members.values().filter(|member| member.is_storage_node()).count();
-        let serving = members.iter().filter(|(_, member)| member.state.serves());
         let leaving = self.records.iter().filter(|(_, record)| record.drain.is_some());
         Liveness {
-            serving: serving.map(|(&node, _)| node).collect(),
+            serving: members.keys().copied().filter(|&node| self.serves_shards(node)).collect(),
             leaving: leaving.map(|(&node, _)| node).collect(),
             spares: in_pool.clamp(1, FULL_COPIES) as i16 - 1,
             domains: self.shared_domains(),

@@ -56,7 +56,8 @@ pub(crate) async fn gather(node: &Node) -> PoolStatus {
         let is_late = report.is_none() && heard.contains(&id);
         let (address, domain) = (member.address.clone(), member.domain.clone());
         let (state, is_directory_only) = (member.state, member.is_directory_only());
-        NodeStatus { id, state, address, domain, is_directory_only, report, is_late }
+        let programs_only = member.programs_only;
+        NodeStatus { id, state, address, domain, is_directory_only, report, is_late, programs_only }
     });
     let mut nodes = Vec::from_iter(nodes);
     note_refusals(node, &mut nodes).await;
@@ -160,7 +161,8 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
     let role = node.control.role();
     let mut counters = node.host.metrics().read();
     counters.insert("flash_used_bytes".into(), node.store.used_bytes());
-    let capacity_bytes = if node.store.has_no_drive() { 0 } else { node.offered_flash_bytes() };
+    let takes_none = node.store.has_no_drive() || node.roster.is_programs_only(node.config.node);
+    let capacity_bytes = if takes_none { 0 } else { node.offered_flash_bytes() };
     counters.insert("flash_capacity_bytes".into(), capacity_bytes);
     counters.insert(NO_DRIVE.into(), node.store.has_no_drive().into());
     counters.insert("directory_only".into(), node.config.is_directory_only.into());

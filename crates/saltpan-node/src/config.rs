@@ -66,6 +66,12 @@ pub struct Config {
     // voters, and lets the directory outgrow the other nodes' memory; no gain in speed was measured. Set
     // it on five or more nodes of a pool of thousands, or for a large catalog. See journal/directory-only-nodes.md.
     pub directory_only: Option<bool>,
+    /// Whether it only runs programs, and keeps no shards and no vote. A member that may have either
+    /// keeps them until it is drained.
+    // Off by default: the pool gets none of its flash, and all its reads cross the network. It lets a
+    // machine come and go without repair or alarm; there is no gain in speed. Set it on login and
+    // notebook machines. See journal/programs-only-nodes.md.
+    pub programs_only: Option<bool>,
     /// A memory cgroup that the node shares with its programs. It is only ever read.
     // Off by default: only the site can put the node and its programs in one cgroup. It lets the
     // node go by the kernel's own count instead of adding up resident sizes; that gain was not
@@ -162,6 +168,10 @@ impl Config {
     pub fn check(&self) -> Result<()> {
         self.check_addresses()?;
         self.dir.check()?;
+        ensure!(
+            self.runs_programs() || !self.is_programs_only(),
+            "`directory_only` and `programs_only` exclude each other; keep one"
+        );
         archives::places(&self.archives)?;
         self.check_amounts()
     }
@@ -231,6 +241,11 @@ impl Config {
     /// Whether programs may run on it, which they may not if it only keeps the directory.
     pub fn runs_programs(&self) -> bool {
         self.directory_only != Some(true)
+    }
+
+    /// Whether it asks to keep no shards and no vote.
+    pub fn is_programs_only(&self) -> bool {
+        self.programs_only == Some(true)
     }
 
     pub(crate) fn data_threads(&self) -> usize {

@@ -13,6 +13,10 @@ use crate::flash_dir::{FlashDir, REPLICA};
 
 /// Starts a pool's directory on this node. Must be done once for each key, and never again.
 pub fn found(config: &Config) -> Result<()> {
+    anyhow::ensure!(
+        !config.is_programs_only(),
+        "a pool's first node is its first voter; found it on one without `programs_only`"
+    );
     with_replica(config, saltpan_consensus::found)
 }
 

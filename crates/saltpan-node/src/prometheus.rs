@@ -104,8 +104,10 @@ impl Sources {
         let mut metrics = self.metrics.read();
         metrics.remove("wear_since_s");
         metrics.insert("flash_used_bytes".into(), self.store.used_bytes());
-        let state = self.control.last_membership().members.get(&self.node).map(|it| it.state);
-        let is_leaving = matches!(state, Some(NodeState::Draining | NodeState::Drained));
+        let own = self.control.last_membership().members.remove(&self.node);
+        let is_programs_only = own.as_ref().is_some_and(|it| it.is_programs_only());
+        let is_leaving =
+            own.is_some_and(|it| it.state == NodeState::Draining || it.keeps_nothing());
         let takes_no_shards = self.is_directory_only || is_leaving || self.store.has_no_drive();
         let capacity_bytes = if takes_no_shards { 0 } else { self.store.capacity_bytes() };
         metrics.insert("flash_capacity_bytes".into(), capacity_bytes);
@@ -118,6 +120,11 @@ impl Sources {
             page.node_metric(&name, value as f64)?;
         }
         page.gauge("voter", "Whether this node votes in the directory", role.voter)?;
+        page.gauge(
+            "programs_only",
+            "Whether this node keeps no shards and no vote",
+            is_programs_only,
+        )?;
         page.gauge("leader", "Whether this node leads the directory", role.leader)?;
         page.gauge(
             "directory_available",
@@ -172,12 +179,20 @@ impl Page {
             self.gauge(name, help, value as f64)?;
         }
         use NodeState::{Down, Drained, Draining, Joining, Up};
-        let nodes = GaugeVec::new(Opts::new("pool_nodes", "Nodes in each state"), &["state"])?;
-        for state in [Joining, Up, Draining, Drained, Down] {
-            let count = membership.members.values().filter(|member| member.state == state).count();
-            nodes.with_label_values(&[format!("{state:?}").to_lowercase()]).set(count as f64);
+        for (name, help, programs_only) in [
+            ("pool_nodes", "Nodes in each state, but for those that only run programs", false),
+            ("pool_programs_only_nodes", "Nodes that only run programs, in each state", true),
+        ] {
+            let nodes = GaugeVec::new(Opts::new(name, help), &["state"])?;
+            let members =
+                membership.members.values().filter(|it| it.is_programs_only() == programs_only);
+            for state in [Joining, Up, Draining, Drained, Down] {
+                let count = members.clone().filter(|member| member.state == state).count();
+                nodes.with_label_values(&[format!("{state:?}").to_lowercase()]).set(count as f64);
+            }
+            self.0.register(Box::new(nodes))?;
         }
-        self.0.register(Box::new(nodes))
+        Ok(())
     }
 
     fn gauge(&self, name: &str, help: &str, value: impl Into<f64>) -> Result<()> {

@@ -52,6 +52,9 @@ pub struct NodeStatus {
     /// Its report did not come in time, but the leader has heard from it meanwhile.
     #[serde(default)]
     pub is_late: bool,
+    /// Whether it holds no shards and has no vote.
+    #[serde(default)]
+    pub programs_only: crate::directory::ProgramsOnly,
 }
 
 /// What a running node says of itself.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pyo3::prelude::*;
 use saltpan_codec::{Encoder, FRAME_BYTES, Grain, Learnt};
-use saltpan_proto::directory::NodeState;
+use saltpan_proto::directory::{NodeState, ProgramsOnly};
 use saltpan_proto::share::OPERATOR_FLASH_PERCENT;
 use saltpan_proto::status::{NodeStatus, PoolStatus, UserStatus};
 
@@ -32,7 +32,10 @@ impl Room {
         let directory = status.directory.ok()?;
         let offered =
             |node: &NodeStatus| node.report.as_ref()?.counters.get("flash_capacity_bytes").copied();
-        let serving = || status.nodes.iter().filter(|node| node.state != NodeState::Drained);
+        let keeps_data = |it: &&NodeStatus| {
+            it.state != NodeState::Drained && it.programs_only != ProgramsOnly::Yes
+        };
+        let serving = || status.nodes.iter().filter(keeps_data);
         let holders = serving().filter(|node| offered(node) != Some(0));
         let flash_bytes: Option<u64> = serving().map(offered).sum();
         let kept = |user: &UserStatus| user.stored_bytes + user.old_version_bytes;

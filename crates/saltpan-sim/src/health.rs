@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use saltpan_proto::VOTERS;
-use saltpan_proto::directory::NodeState;
+use saltpan_proto::directory::{NodeState, ProgramsOnly};
 use saltpan_proto::status::{DirectoryStatus, PoolStatus};
 use saltpan_runtime::fake::{FakeHost, SeededRng};
 use tokio::time::{Instant, sleep};
@@ -111,6 +111,16 @@ async fn find_fault(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
     }
     for node in &status.nodes {
         let (id, is_running) = (node.id, cluster.host(node.id.0 as usize).is_some());
+        if node.programs_only == ProgramsOnly::Yes {
+            let held_bytes = directory.held_bytes.get(&id).copied().unwrap_or(0);
+            assert_eq!(held_bytes, 0, "node {id} only runs programs, and is a holder");
+            assert!(
+                !directory.safety.voters.contains(&id),
+                "node {id} only runs programs, and votes"
+            );
+            let is_converted = cluster.scenario.convert == Some(id.0 as usize);
+            cluster.history().count("looks at a node that was converted", is_converted.into());
+        }
         if matches!(node.state, NodeState::Draining | NodeState::Drained) {
             cluster.on_any(rng, async move |node| node.engine.undrain(&operator(), id).await).await;
         }

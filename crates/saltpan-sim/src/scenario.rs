@@ -58,12 +58,18 @@ pub const FIRST_UNSAVED_SEED: u64 = 12_000_000;
 pub const FIRST_SHARING_SEED: u64 = 13_000_000;
 /// A million seeds from this one send their arrays to an archive, and have one that rests on failing files.
 pub const FIRST_ARCHIVE_SEED: u64 = 14_000_000;
+/// A million seeds from this one have nodes that only run programs, and fail besides those that the pool tolerates.
+pub const FIRST_PROGRAMS_ONLY_SEED: u64 = 16_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub nodes: usize,
     /// So many of them, the last, hold no shards and run no programs.
     pub directory_only: usize,
+    /// These nodes hold no shards and have no vote.
+    pub programs_only: Range<usize>,
+    /// This one asks to be like them from its first restart on, and is so once it has been drained.
+    pub convert: Option<usize>,
     /// At the start.
     pub domains: usize,
     pub layout: LayoutPolicy,
@@ -140,6 +146,8 @@ impl Scenario {
         let drawn = Self {
             nodes,
             directory_only: 0,
+            programs_only: 0..0,
+            convert: None,
             domains: if nodes > 6 && rng.percent(25) { 6 } else { nodes },
             layout: LayoutPolicy::Striped,
             data_shards: [1, 2, 3, 6, 6][rng.index(5)],
@@ -187,6 +195,8 @@ impl Scenario {
             drawn.with_local_layout(rng).with_archives(rng)
         } else if seed / 1_000_000 == FIRST_DIRECTORY_ONLY_SEED / 1_000_000 {
             drawn.with_local_layout(rng).with_directory_only([1, 3, 5, 5, 6, 7][rng.index(6)])
+        } else if seed / 1_000_000 == FIRST_PROGRAMS_ONLY_SEED / 1_000_000 {
+            drawn.with_local_layout(rng).with_programs_only(rng)
         } else if seed / 1_000_000 == FIRST_WIDE_SEED / 1_000_000 {
             drawn.with_local_layout(rng).with_wide_stripes(rng)
         } else {
@@ -215,6 +225,26 @@ impl Scenario {
             domains: nodes,
             directory_only,
             has_large_snapshots: self.has_rarities,
+            ..self
+        }
+    }
+
+    /// They come first but for the founder, since the first nodes run the sweeps.
+    fn with_programs_only(self, rng: &SeededRng) -> Self {
+        let programs_only = 1..2 + rng.index(3);
+        let convert = rng.percent(40).then_some(programs_only.end);
+        let nodes = self.nodes.max(VOTERS) + programs_only.len() + usize::from(convert.is_some());
+        let kind = rng.index(5);
+        Self {
+            nodes,
+            domains: nodes,
+            programs_only,
+            convert,
+            has_survivors: kind == 0,
+            has_reboots: kind == 1,
+            has_unsaved_steps: kind == 2,
+            has_ranks: kind == 3,
+            ends_in_ruin: self.ends_in_ruin && kind != 2,
             ..self
         }
     }
@@ -264,7 +294,7 @@ impl Scenario {
         node.is_multiple_of(self.nodes.div_ceil(MOST_COMPETING))
     }
 
-    /// How many nodes, the first, hold shards and run programs.
+    /// How many nodes, the first, run programs. They hold shards too, but for `programs_only`.
     pub fn storing(&self) -> usize {
         self.nodes - self.directory_only
     }
@@ -272,7 +302,8 @@ impl Scenario {
     /// Whether five holders and five nodes that may vote are left, after any two are lost for good.
     pub fn has_two_to_spare(&self) -> bool {
         let electable = if self.directory_only < VOTERS { self.nodes } else { self.directory_only };
-        self.storing().min(electable) >= VOTERS + 2
+        let keep_nothing = self.programs_only.len() + usize::from(self.convert.is_some());
+        self.storing().min(electable) >= VOTERS + 2 + keep_nothing
     }
 
     /// How many times as long as in a small pool a node rests after a pulse that has committed.

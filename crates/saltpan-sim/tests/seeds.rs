@@ -8,10 +8,10 @@ use saltpan_sim::{
     FIRST_ARCHIVE_SEED, FIRST_BATCH_SEED, FIRST_CLONE_SEED, FIRST_DEAD_DRIVE_SEED,
     FIRST_DIRECTORY_ONLY_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HALO_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED,
-    FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED, FIRST_REVISION_SEED,
-    FIRST_REVOCATION_SEED, FIRST_SHARING_SEED, FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED,
-    FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report, Summary, run,
-    run_with,
+    FIRST_PROGRAMS_ONLY_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED,
+    FIRST_REVISION_SEED, FIRST_REVOCATION_SEED, FIRST_SHARING_SEED, FIRST_SLOW_NODE_SEED,
+    FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report,
+    Summary, run, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -328,6 +328,14 @@ fn every_promise_holds_when_some_nodes_only_keep_the_directory() {
     let summary = run_all((FIRST_DIRECTORY_ONLY_SEED..).take(16), threads(), run);
     assert_all_pass(&summary);
     let paths = ["snapshots read", "victims: the leader"];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 2]);
+}
+
+#[test]
+fn every_promise_holds_when_some_nodes_only_run_programs() {
+    let summary = run_all((FIRST_PROGRAMS_ONLY_SEED..).take(16), threads(), run);
+    assert_all_pass(&summary);
+    let paths = ["victims: only runs programs", "looks at a node that was converted"];
     assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 2]);
 }
 

@@ -5,6 +5,8 @@ from .races import Races
 
 class Claims(Races):
     def claims(self):
+        for each in self.events["login"]:
+            self.expect(not each["counts"], [162], "a programs-only node counted", text=str(each))
         for claim in (each for each in self.events["claim"] if each["claim"] in self.ops):
             op, needs = self.ops[claim["claim"]], claim["needs"] or ()
             span = {"t0": op["t0"], "t1": claim["t"]}

@@ -123,8 +123,9 @@ class Contents(Timeline):
         promises = [1] * ("audit" in op) + [6, 62] * (
             family == "scratch" or self.excused(None, op["t0"], read["t"])
         )
-        promises += {"kept": [36], "forked": [38]}.get(read["how"], [])
+        promises += {"kept": [36], "forked": [38], "http": [160]}.get(read["how"], [])
         promises += [30 if read["how"] == "read" else 31, 29] * ("part_of" in op)
+        promises += [163] * (op["node"] == self.login)
         promises += [44] * ("snapshot" in op) + [45] * ("copy_of" in op or key in self.parents)
         promises += [130, 131] * ("is_clone" in op)
         promises = [53, 54] * ("/" in family) + promises + [46, 47] * (family == "shelf")

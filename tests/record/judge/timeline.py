@@ -38,6 +38,7 @@ class Timeline:
             {e["spills"] for e in self.events["spills"]},
         )
         self.reads = [each for each in self.events["read"] if each["read"] in self.ops]
+        self.login = next((each["login"] for each in self.events["login"]), -1)
         self.destroyed = min(
             (e["t0"] for e in self.episodes if e["episode"] == "destroy"), default=math.inf
         )

@@ -1,6 +1,7 @@
 """The clients. A role is a method of one of these classes, and runs in a process of its own."""
 
 from .archives import Archives
+from .browsers import Browsers
 from .catalog import Catalog
 from .checks import Checks
 from .clones import Clones
@@ -48,6 +49,7 @@ ROLES |= {"fortranist": 1, "waiter": 1, "translator": 1, "miniaturist": 1}
 ROLES |= {"gardener": 2, "surveyor": 2, "primer": 1}
 ROLES |= {"cloner": 2, "modeller": 1}
 ROLES |= {"freezer": 1, "librarian": 1, "referrer": 1, "chronicler": 1}
+ROLES |= {"browser": 2}
 # These take so much of a pool, or need so much of it left, that they run only if asked for.
 ROLES |= {"hog": 0, "bystander": 0, "columnist": 0, "renamer": 0, "cataloguer": 0, "keeper": 0}
 ROLES |= {"crowd": 0, "giant": 0, "stationer": 0, "hoarder": 0, "seeker": 0, "foreman": 0}
@@ -58,5 +60,6 @@ KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 def play(dir, role, *numbers):
     kinds = Catalog, Copies, Datasets, Lasting, Neighbours, Observers, Races, Tiles
     kinds += Archives, Checks, Clones, Files, Groups, Intruders, Locks, Programs, Tiers, Workers
+    kinds += (Browsers,)
     kind = next(each for each in kinds if hasattr(each, role))
     getattr(kind(dir, role, *numbers), role)()

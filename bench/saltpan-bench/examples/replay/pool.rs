@@ -101,6 +101,7 @@ impl Process {
             domain: node.to_string(),
             capacity_bytes,
             directory_bytes: 32 << 30,
+            programs_only: false,
         };
         let Applied::Joined(incarnation) = submit(&control, join, TO_START).await? else {
             bail!("node {node} could not join");

@@ -146,14 +146,16 @@ impl StandIns {
         self.dir.join(format!("log/node-{id}.log"))
     }
 
-    /// The nodes whose processes exist. Frozen ones come last, after those that run no programs.
+    /// The nodes whose processes exist. Frozen ones come last, after those that only vote or only run programs.
     pub fn running(&self) -> impl Iterator<Item = &Config> {
         let running = self.nodes.iter().filter_map(|node| {
             let presence = presence(&node.socket);
             presence.running.then(|| (presence.pid.is_some_and(super::process::is_frozen), node))
         });
         let mut running: Vec<_> = running.collect();
-        running.sort_by_key(|(frozen, node)| (*frozen, !node.runs_programs()));
+        running.sort_by_key(|(frozen, node)| {
+            (*frozen, !node.runs_programs(), node.is_programs_only())
+        });
         running.into_iter().map(|(_, node)| node)
     }
 }
@@ -169,6 +171,7 @@ pub fn node_config(dir: &Path, id: NodeId, like: &Config) -> Config {
         metrics: None,
         domain: None,
         cgroup: None,
+        programs_only: None,
         ..like.clone()
     }
 }

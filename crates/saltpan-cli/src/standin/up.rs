@@ -37,6 +37,9 @@ pub struct UpArgs {
     /// How many nodes a new pool has. More than an existing pool has adds nodes to it
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=MAX_NODES))]
     nodes: Option<u32>,
+    /// How many of those, the last, only run programs, and keep no shards and no vote
+    #[arg(long, value_name = "N", default_value_t = 0, requires = "nodes")]
+    programs_only: u32,
     /// Start only this stopped node, or put it back in service if it is drained
     #[arg(long, value_name = "K", value_parser = node_id, conflicts_with = "nodes")]
     node: Option<NodeId>,
@@ -57,6 +60,11 @@ pub struct UpArgs {
 pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
     // Bad settings are found before anything is made.
     let template = args.applied_to(&Config::parse(DEFAULTS)?)?;
+    ensure!(
+        args.nodes.is_none_or(|count| args.programs_only < count)
+            && (!template.is_programs_only() || args.node.is_some()),
+        "some nodes must keep the data; give --programs-only a number below that of --nodes"
+    );
     let dir = match args.nodes {
         Some(_) => layout::make_dir(dir)?,
         None => StandIns::open(dir).and_then(|_| layout::own_dir(dir))?,
@@ -187,9 +195,13 @@ fn cap_memory(pool: &mut StandIns, pool_id: PoolId, stopped: &[NodeId]) {
 
 impl UpArgs {
     fn applied_to(&self, node: &Config) -> Result<Config> {
+        let among_last =
+            |count| (1..count).contains(&node.id.0) && count - node.id.0 <= self.programs_only;
+        let is_among_last = self.nodes.is_some_and(among_last);
         let mut node = Config {
             memory: self.memory.unwrap_or(node.memory),
             flash: self.flash.or(node.flash),
+            programs_only: is_among_last.then_some(true).or(node.programs_only),
             ..node.clone()
         };
         let mut named = HashSet::new();

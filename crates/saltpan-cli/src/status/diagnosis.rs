@@ -25,9 +25,11 @@ impl Report {
         self.diagnose_addresses();
         self.diagnose_links();
         self.diagnose_nodes();
+        self.diagnose_conversions();
         let stores = |it: &&Node| {
             !matches!(it.state, NodeState::Draining | NodeState::Drained)
                 && it.counter("directory_only") == 0
+                && !it.programs_only
         };
         let members = self.nodes.iter().filter(stores).count();
         self.notes.extend(small_pool_cost(members));
@@ -186,7 +188,8 @@ impl Report {
             return self.problems.push(format!("{why}: stop no node until the votes have settled"));
         }
         let Some(directory) = &self.directory else { return };
-        let staying = self.nodes.iter().filter(|it| it.state != NodeState::Drained);
+        let staying =
+            self.nodes.iter().filter(|it| it.state != NodeState::Drained && !it.programs_only);
         let mut votes = BTreeMap::from_iter(staying.map(|it| (&it.domain, 0)));
         let voters = &directory.safety.voters;
         for node in self.nodes.iter().filter(|it| voters.contains(&it.id)) {
@@ -240,6 +243,15 @@ impl Report {
         }
     }
 
+    fn diagnose_conversions(&mut self) {
+        self.notes.extend(self.nodes.iter().filter(|it| it.awaits_programs_only).map(|Node { id, .. }| {
+            format!(
+                "node {id} has `programs_only`, but keeps its shards and any vote until you run \
+                 `saltpan drain {id}`; then restart it"
+            )
+        }));
+    }
+
     fn diagnose_nodes(&mut self) {
         let undiallable = BTreeSet::from_iter(self.nodes.iter().flat_map(|it| &it.undiallable));
         let is_blocked = |node: &Node| !node.state.serves() && undiallable.contains(&node.id);
@@ -258,9 +270,15 @@ impl Report {
         let is_shut_out =
             |node: &Node| is_blocked(node) || has_other_history(node) || refuses(node);
         let mut complain = |affected: &dyn Fn(&Node) -> bool, what: &str| {
-            let ids = Vec::from_iter(self.nodes.iter().filter(|it| affected(it)).map(|it| it.id));
-            if !ids.is_empty() {
-                self.problems.push(format!("{} {what}", list("node", &ids)));
+            let (spare, needed): (Vec<_>, Vec<_>) =
+                self.nodes.iter().filter(|it| affected(it)).partition(|it| it.programs_only);
+            // The pool needs nothing of a node that only runs programs.
+            for (nodes, noun, lines) in [
+                (needed, "node", &mut self.problems),
+                (spare, "programs-only node", &mut self.notes),
+            ] {
+                let ids = Vec::from_iter(nodes.iter().map(|it| it.id));
+                lines.extend(ids.first().map(|_| format!("{} {what}", list(noun, &ids))));
             }
         };
         complain(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_node::{Config, Presence};
-use saltpan_proto::directory::NodeState;
+use saltpan_proto::directory::{NodeState, ProgramsOnly};
 use saltpan_proto::job::JobProcesses;
 use saltpan_proto::share::{Limit, Payer};
 use saltpan_proto::status::{
@@ -68,6 +68,11 @@ pub struct Node {
     pub dir: Option<String>,
     pub voter: bool,
     pub leader: bool,
+    /// Whether it keeps no shards and no vote.
+    pub programs_only: bool,
+    /// It is set to, but has yet to be drained.
+    #[serde(skip)]
+    pub awaits_programs_only: bool,
     /// Whether the metrics below come from the node itself.
     pub answering: bool,
     /// Its report did not come in time, but the leader has heard from it meanwhile.
@@ -111,7 +116,16 @@ fn totals_or_nulls<S: Serializer>(
 
 impl Node {
     fn new(status: NodeStatus) -> Self {
-        let NodeStatus { id, state, address, domain, is_directory_only, report, is_late } = status;
+        let NodeStatus {
+            id,
+            state,
+            address,
+            domain,
+            is_directory_only,
+            report,
+            is_late,
+            programs_only,
+        } = status;
         let answering = report.is_some();
         let mut report = report.unwrap_or_default();
         report.counters.entry("directory_only".into()).or_insert(is_directory_only.into());
@@ -125,6 +139,8 @@ impl Node {
             dir: answering.then_some(report.dir),
             voter: report.voter,
             leader: report.leader,
+            programs_only: programs_only == ProgramsOnly::Yes,
+            awaits_programs_only: programs_only == ProgramsOnly::AfterDrain,
             answering,
             late: is_late,
             unreachable: report.unreachable,
@@ -152,6 +168,11 @@ impl Node {
             is_directory_only: !config.runs_programs(),
             report: None,
             is_late: false,
+            programs_only: if config.is_programs_only() {
+                ProgramsOnly::Yes
+            } else {
+                ProgramsOnly::No
+            },
         })
     }
 
@@ -175,6 +196,7 @@ impl Node {
             (_, true, false) => "voter",
             (_, true, true) => "voter, directory-only",
             (.., true) => "directory-only",
+            _ if self.programs_only => "programs-only",
             _ => "",
         }
     }
@@ -303,6 +325,7 @@ mod tests {
                 .unwrap();
         let node = NodeStatus {
             is_directory_only: false,
+            programs_only: ProgramsOnly::No,
             id: NodeId(0),
             state: NodeState::Up,
             address: "a:1".into(),

@@ -58,6 +58,7 @@ impl Agent {
             domain: domain.into(),
             capacity_bytes: 1 << 30,
             directory_bytes: 1 << 40,
+            programs_only: false,
         };
         let Ok(Ok(Applied::Joined(incarnation))) = self.control.submit(join, WITHIN).await else {
             return None;

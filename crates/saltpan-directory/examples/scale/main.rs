@@ -112,6 +112,7 @@ impl Bench {
                 domain,
                 capacity_bytes,
                 directory_bytes: 1 << 40,
+                programs_only: false,
             });
             bench.apply(Command::Ready { node, incarnation: bench.incarnation(node) });
         }

@@ -37,7 +37,9 @@ impl Directory {
 
     fn check_room_without(&self, node: NodeId) -> Result<()> {
         let members = &self.nodes.membership.members;
-        if members.get(&node).is_some_and(|member| member.is_directory_only()) {
+        if self.nodes.is_programs_only(node) {
+            return Ok(());
+        } else if members.get(&node).is_some_and(|member| member.is_directory_only()) {
             return self.check_directory_fits_without(node);
         }
         self.membership().check_enough_without(node, &BTreeSet::new())?;
@@ -111,6 +113,7 @@ impl Directory {
                 // Without a lease, it may have a process that is starting.
                 record.drain = record.drain.filter(|_| !record.leased);
             });
+            self.grant_programs_only(node);
         }
     }
 

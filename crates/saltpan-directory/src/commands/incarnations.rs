@@ -1,6 +1,6 @@
 //! A node's incarnations: joining, coming into service, and the end of its lease, which fences it.
 
-use saltpan_proto::directory::{Applied, Member, NodeState};
+use saltpan_proto::directory::{Applied, Member, NodeState, ProgramsOnly};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{Error, Incarnation, NodeId, Result, TxnId};
 
@@ -47,7 +47,8 @@ impl Directory {
         }
         let incarnation = member.incarnation;
         self.outcomes.start_incarnation(node, incarnation);
-        if !self.membership().members.contains_key(&node) && self.series.all_held_bytes() > 0 {
+        let had_no_seat = self.membership().members.get(&node).is_none_or(Member::is_programs_only);
+        if had_no_seat && !member.is_programs_only() && self.series.all_held_bytes() > 0 {
             self.nodes.membership.note_latecomer(node);
         }
         let before = self.nodes.contribution(node);
@@ -167,13 +168,22 @@ impl Directory {
         self.follow_member(node, before);
     }
 
+    /// A node that has been drained has neither shards nor a vote, so it may now go without for good.
+    pub(super) fn grant_programs_only(&mut self, node: NodeId) {
+        let before = self.nodes.contribution(node);
+        let member = self.nodes.membership.members.get_mut(&node);
+        if let Some(member) = member.filter(|it| it.programs_only == ProgramsOnly::AfterDrain) {
+            (member.programs_only, member.capacity_bytes) = (ProgramsOnly::Yes, 0);
+            self.follow_member(node, before);
+        }
+    }
+
     /// A member that only comes or goes costs no look at the others, since all may do so at once.
     fn follow_member(&mut self, node: NodeId, before: Option<Contribution>) {
         self.nodes.records.entry(node).or_default().changed = self.version;
         self.nodes.membership.changed = self.version;
         if before == self.nodes.contribution(node) {
-            let serves = self.nodes.state(node).is_some_and(NodeState::serves);
-            self.series.set_serving(node, serves);
+            self.series.set_serving(node, self.nodes.serves_shards(node));
         } else {
             self.nodes.room_bytes = self.nodes.least_room_bytes(None);
             self.nodes.flash_bytes = self.nodes.total_flash_bytes();

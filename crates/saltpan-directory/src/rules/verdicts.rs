@@ -77,6 +77,7 @@ impl Verdicts<'_> {
         let (_, mut extent) = self.series.extent(key.name.extent)?;
         let is_away = |node| {
             matches!(self.nodes.state(node), None | Some(NodeState::Down | NodeState::Drained))
+                || self.nodes.is_programs_only(node)
         };
         if self.series.liveness().spares_of(&extent) >= 0
             || is_away(node)

@@ -56,6 +56,7 @@ struct NodeReport {
     instance: u64,
     heard: Duration,
     probed: Option<Probed>,
+    is_programs_only: bool,
     report: Option<Heartbeat>,
     /// All that the node had at that report.
     pins: BTreeSet<(Pin, u32)>,
@@ -162,7 +163,8 @@ impl Leases {
                     heard: now,
                     ..NodeReport::default()
                 };
-                self.leases.entry(node).or_insert(lease);
+                self.leases.entry(node).or_insert(lease).is_programs_only =
+                    member.is_programs_only();
             }
         }
     }
@@ -376,13 +378,13 @@ impl Leases {
 
     /// The coding that is no wider than any node's. Nothing until every node with a lease has reported.
     pub fn narrowest_coding(&self) -> Option<Coding> {
-        let have_all_reported = self.leases.values().all(|lease| lease.report.is_some());
+        let have_all_reported = self.of_keepers().all(|lease| lease.report.is_some());
         self.narrowest_reported_coding().filter(|_| have_all_reported)
     }
 
     /// Likewise for the nodes that have reported so far.
     pub fn narrowest_reported_coding(&self) -> Option<Coding> {
-        let codings = self.leases.values().filter_map(|lease| Some(lease.report.as_ref()?.coding));
+        let codings = self.of_keepers().filter_map(|lease| Some(lease.report.as_ref()?.coding));
         codings.reduce(|a, b| Coding {
             most_data_shards: a.most_data_shards.min(b.most_data_shards),
             least_coded_bytes: a.least_coded_bytes.max(b.least_coded_bytes),
@@ -392,13 +394,18 @@ impl Leases {
 
     /// The least [`Heartbeat::most_extent_bytes`]. Nothing until every node with a lease has reported.
     pub fn most_extent_bytes(&self) -> Option<u64> {
-        self.leases.values().map(|lease| Some(lease.report.as_ref()?.most_extent_bytes)).min()?
+        self.of_keepers().map(|lease| Some(lease.report.as_ref()?.most_extent_bytes)).min()?
     }
 
     /// The least [`Heartbeat::repair_grace`]. Without a report there is nobody to repair, and so no hurry.
     pub fn repair_grace(&self) -> Duration {
-        let reports = self.leases.values().filter_map(|lease| lease.report.as_ref());
+        let reports = self.of_keepers().filter_map(|lease| lease.report.as_ref());
         reports.map(|it| it.repair_grace).min().unwrap_or(REBOOT_GRACE)
+    }
+
+    /// A node that only runs programs has no say in how the pool keeps its data.
+    fn of_keepers(&self) -> impl Iterator<Item = &NodeReport> {
+        self.leases.values().filter(|it| !it.is_programs_only)
     }
 
     /// The horizon and the pins that the node had last reported, if this lapse still keeps more than those.

@@ -261,6 +261,7 @@ mod tests {
                 instance: 1,
                 state: NodeState::Up,
                 capacity_bytes: 0,
+                programs_only: Default::default(),
             };
             let members = (0..8).map(|id| (NodeId(id), member.clone())).collect();
             let membership = Membership { members, ..Membership::default() };

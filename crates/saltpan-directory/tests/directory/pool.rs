@@ -164,6 +164,7 @@ impl Pool {
             domain: node.to_string(),
             capacity_bytes: 1 << 30,
             directory_bytes: 1 << 40,
+            programs_only: false,
         }
     }
 

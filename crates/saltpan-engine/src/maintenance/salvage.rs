@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use saltpan_proto::directory::{Answer, NodeState, Query, Verdict};
+use saltpan_proto::directory::{Answer, Member, Query, Verdict};
 use saltpan_proto::{Error, Extent, Holder, NodeId, Result, Series, SeriesId, ShardKey};
 use tokio::time::sleep;
 use tracing::debug;
@@ -44,8 +44,9 @@ pub(super) async fn salvage_for_ever(node: Arc<Node>) {
     }
 }
 
+/// One that only runs programs may have been drained once, and is no more a holder than it was then.
 fn is_drained(node: &Node) -> bool {
-    node.roster.state(node.config.node) == Some(NodeState::Drained)
+    node.roster.membership().members.get(&node.config.node).is_some_and(Member::keeps_nothing)
         && node.lease.incarnation().is_some()
 }
 
@@ -78,7 +79,7 @@ async fn find_lost(node: &Node, id: SeriesId) -> Result<Vec<(Extent, ShardKey)>>
 async fn find_drained(node: &Node) -> Vec<NodeId> {
     let (own, membership) = (node.config.node, node.roster.membership());
     let others = membership.members.iter();
-    let others = others.filter(|&(&id, member)| id != own && member.state == NodeState::Drained);
+    let others = others.filter(|&(&id, member)| id != own && member.keeps_nothing());
     let answers = others.map(|(&id, _)| async move { peer::report(node, id).await.map(|_| id) });
     [own].into_iter().chain(join_all(Vec::from_iter(answers)).await.into_iter().flatten()).collect()
 }

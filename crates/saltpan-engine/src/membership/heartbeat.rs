@@ -83,6 +83,7 @@ async fn join(node: &Node) -> Result<Incarnation> {
             domain: config.domain.clone(),
             capacity_bytes: node.offered_flash_bytes(),
             directory_bytes: config.directory_bytes,
+            programs_only: config.programs_only,
         }
     };
     unpack!(node.submit(command).await?, Applied::Joined(incarnation) => incarnation)

@@ -155,6 +155,10 @@ impl Roster {
         self.membership.borrow().members.get(&node).is_some_and(|member| member.takes_shards())
     }
 
+    pub fn is_programs_only(&self, node: NodeId) -> bool {
+        self.membership.borrow().members.get(&node).is_some_and(|member| member.is_programs_only())
+    }
+
     /// Whether the node's shards count as copies.
     pub fn serves(&self, node: NodeId) -> bool {
         self.state(node).is_some_and(NodeState::serves)

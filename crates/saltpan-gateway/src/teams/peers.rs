@@ -19,7 +19,8 @@ impl Peers {
     /// The nodes that keep what has this name, best first, by rendezvous hashing.
     pub fn homes(&self, name: &impl Serialize) -> Vec<NodeId> {
         let (name, membership) = (codec::encode(name), self.0.membership());
-        let serving = membership.members.iter().filter(|(_, member)| member.state.serves());
+        let serving =
+            membership.members.iter().filter(|(_, it)| it.state.serves() && !it.is_programs_only());
         let mut nodes = Vec::from_iter(serving.map(|(&node, _)| node));
         nodes.sort_by_cached_key(|node| xxh3_64_with_seed(&name, node.0.into()));
         nodes.truncate(HOMES);

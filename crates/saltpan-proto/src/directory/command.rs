@@ -29,6 +29,9 @@ pub enum Command {
         capacity_bytes: u64,
         /// The memory that it would give the directory as a voter.
         directory_bytes: u64,
+        /// It asks to keep no shards and no vote. See [`ProgramsOnly`](super::ProgramsOnly).
+        #[serde(default)]
+        programs_only: bool,
     },
     /// The node no longer has these shards, or they are damaged. One that an open transaction has
     /// placed can then not be committed.

@@ -42,6 +42,18 @@ pub enum DrainMode {
     Force,
 }
 
+/// Whether a node only runs programs, and keeps no shards and no vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProgramsOnly {
+    /// It has not asked to.
+    #[default]
+    No,
+    /// It has asked to, but may have shards or a vote. It serves as before until it has been drained.
+    AfterDrain,
+    /// It has had neither since it first joined, or was drained.
+    Yes,
+}
+
 /// One node, as the directory knows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
@@ -55,24 +67,42 @@ pub struct Member {
     pub instance: u64,
     /// Its standing.
     pub state: NodeState,
-    /// The flash that it offers for shards. None if it is [directory-only](Self::is_directory_only).
+    /// The flash that it offers for shards. None if it only keeps the directory, or only runs programs.
     pub capacity_bytes: u64,
+    /// Whether it only runs programs.
+    #[serde(default)]
+    pub programs_only: ProgramsOnly,
 }
 
 impl Member {
     /// Whether it only keeps the directory, and so holds no shards and runs no programs.
     pub fn is_directory_only(&self) -> bool {
-        self.capacity_bytes == 0
+        !self.offers_flash() && !self.is_programs_only()
+    }
+
+    /// Whether it only runs programs, and so holds no shards and has no vote.
+    pub fn is_programs_only(&self) -> bool {
+        self.programs_only == ProgramsOnly::Yes
+    }
+
+    /// Whether it is of the kind that holds shards.
+    pub fn offers_flash(&self) -> bool {
+        self.capacity_bytes > 0
+    }
+
+    /// Whether neither the data nor the directory depends on it, so that it may be switched off at any time.
+    pub fn keeps_nothing(&self) -> bool {
+        self.state == NodeState::Drained || self.is_programs_only()
     }
 
     /// Whether it is one of the nodes over which shards are spread, even if it is away.
     pub fn is_storage_node(&self) -> bool {
-        self.state != NodeState::Drained && !self.is_directory_only()
+        self.state != NodeState::Drained && self.offers_flash()
     }
 
     /// Whether it may be given new shards now.
     pub fn takes_shards(&self) -> bool {
-        self.state == NodeState::Up && !self.is_directory_only()
+        self.state == NodeState::Up && self.offers_flash()
     }
 }
 
@@ -104,8 +134,8 @@ impl Membership {
     /// directory-only ones, then no other may, and the directory can outgrow the others' memory.
     pub fn electable(&self, leaving: Option<NodeId>) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.members.iter().map(|(&node, member)| (node, member));
-        let staying = members
-            .filter(move |&(node, it)| Some(node) != leaving && it.state != NodeState::Drained);
+        let staying =
+            members.filter(move |&(node, it)| Some(node) != leaving && !it.keeps_nothing());
         let directory_only = staying
             .clone()
             .filter(|(_, it)| it.is_directory_only() && it.state != NodeState::Draining);

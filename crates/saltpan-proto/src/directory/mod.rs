@@ -26,7 +26,7 @@ pub use heartbeat::{
 pub use joint::{
     JointCommit, JointLock, JointWrite, MAX_JOINT_TXNS, MAX_REQUESTER_AXES, Requester,
 };
-pub use membership::{DrainMode, Member, Membership, NodeState};
+pub use membership::{DrainMode, Member, Membership, NodeState, ProgramsOnly};
 pub use numbering::Numbering;
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PageMosaic, PartSources, PinQuery,

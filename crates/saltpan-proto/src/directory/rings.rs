@@ -48,10 +48,12 @@ impl Membership {
     /// Notes that a new member is about to join a pool that holds data. Once the pool has doubled, most
     /// copysets are new anyway, and the rings are laid afresh.
     pub fn note_latecomer(&mut self, node: NodeId) {
-        let domains = BTreeSet::from_iter(self.members.values().map(|it| &it.domain));
-        if self.members.len() < STABLE_FROM_NODES
+        let members = || self.members.values().filter(|it| !it.is_programs_only());
+        let domains = BTreeSet::from_iter(members().map(|it| &it.domain));
+        self.latecomers.retain(|&it| it != node);
+        if members().count() < STABLE_FROM_NODES
             || domains.len() < SPACING
-            || self.members.len() <= 2 * self.latecomers.len()
+            || members().count() <= 2 * self.latecomers.len()
         {
             self.latecomers.clear();
         } else {
@@ -69,7 +71,7 @@ impl Rings {
     pub fn of(membership: &Membership) -> Self {
         let Membership { members, latecomers, .. } = membership;
         let members = BTreeMap::from_iter(
-            members.iter().filter(|(_, it)| !it.is_directory_only()).map(|(&id, it)| (id, it)),
+            members.iter().filter(|(_, it)| it.offers_flash()).map(|(&id, it)| (id, it)),
         );
         let stays = |id: &NodeId| members.get(id).is_some_and(|it| it.state != NodeState::Drained);
         let staying = members.keys().filter(|id| stays(id)).count();
@@ -98,6 +100,11 @@ impl Rings {
         let (start, width) = (at - at % width, width.min(order.len()));
         let steps = (at - start..width).chain(0..at - start).chain(width..order.len());
         steps.map(move |step| order[(start + step) % order.len()])
+    }
+
+    /// The member whose copysets a node without a seat writes to, so that such nodes do not all share one.
+    pub fn proxy_of(&self, node: NodeId) -> Option<NodeId> {
+        self.members.iter().copied().max_by_key(|&id| hash(id, node.0.into()))
     }
 
     /// The members that are not drained.

@@ -28,6 +28,16 @@ impl Aim {
         self.struck.take();
     }
 
+    /// Makes a node a victim, unless it is one already.
+    pub fn claim(&self, node: usize) -> bool {
+        let is_new = !self.struck.borrow().contains(&node);
+        if is_new {
+            self.struck.borrow_mut().push(node);
+            self.cluster.excuse(Excuse::Victim(node));
+        }
+        is_new
+    }
+
     /// The leader, another voter, a node that is committing, a holder of that commit, or anyone.
     pub async fn choose(&self) -> usize {
         let aim = self.rng.index(10);

@@ -73,6 +73,9 @@ impl Nemesis {
             self.announce("StaggeredBoot", format_args!("every node"));
             return reboots::boot_in_turn(&self.cluster, &self.rng).await;
         }
+        if let Some(node) = scenario.convert.filter(|_| self.rng.percent(40)) {
+            return self.convert(node).await;
+        }
         if scenario.changes_domains && self.rng.percent(50) {
             return self.change_domains().await;
         }
@@ -144,7 +147,33 @@ impl Nemesis {
             let faults: &[_] = if is_of_files { &Fault::OF_FILES } else { &Fault::ALL };
             self.strike(node, faults[self.rng.index(faults.len())], length).await
         };
-        try_join_all((0..self.cluster.scenario.tolerated_losses()).map(strike)).await.map(drop)
+        let tolerated = try_join_all((0..self.cluster.scenario.tolerated_losses()).map(strike));
+        futures::future::try_join(tolerated, self.strike_programs_only()).await.map(drop)
+    }
+
+    /// The pool needs nothing of these nodes, so any number may fail besides.
+    async fn strike_programs_only(&self) -> Result<(), Violation> {
+        let strike = async |node: usize| {
+            sleep(self.rng.millis(0..6000)).await;
+            if self.rng.percent(30) || !self.aim.claim(node) {
+                return Ok(());
+            }
+            self.cluster.history().count("victims: only runs programs", 1);
+            self.strike(node, Fault::ALL[self.rng.index(Fault::ALL.len())], self.draw_length())
+                .await
+        };
+        try_join_all(self.cluster.scenario.programs_only.clone().map(strike)).await.map(drop)
+    }
+
+    /// Restarts a node with `programs_only`, with its disk or without, and drains it.
+    async fn convert(&self, node: usize) -> Result<(), Violation> {
+        self.aim.claim(node);
+        let loss = if self.rng.percent(30) { Loss::Wipe } else { Loss::Nothing };
+        self.strike(node, Fault::Stop(loss), self.draw_length()).await?;
+        self.cluster.start(node);
+        self.await_recovery().await?;
+        self.aim.claim(node);
+        self.strike(node, Fault::Drain, self.draw_length()).await
     }
 
     async fn strike(&self, node: usize, fault: Fault, length: Duration) -> Result<(), Violation> {

@@ -135,8 +135,7 @@ impl WatermarkFlush {
         }
         (self.drawn_from, self.settled) = (source, settled);
         let counts = |&(&node, member): &(&NodeId, &Member)| match member.state {
-            _ if voter_set.votes(node) => false,
-            NodeState::Drained => false,
+            _ if voter_set.votes(node) || member.keeps_nothing() => false,
             NodeState::Down => state.directory.member_changed(node) > settled,
             _ => true,
         };

@@ -127,6 +127,9 @@ impl Candidates<'_> {
         if let Some(set) = self.fill_at_home(kept) {
             return Some(set);
         }
+        let has_no_seat =
+            self.membership.members.get(&near).is_some_and(|it| it.is_programs_only());
+        let near = if has_no_seat { self.rings.proxy_of(near)? } else { near };
         let anchor = kept
             .iter()
             .flatten()
@@ -327,6 +330,7 @@ mod tests {
             incarnation: Incarnation(1),
             state: if down.contains(&id) { NodeState::Down } else { NodeState::Up },
             capacity_bytes: 1 << 30,
+            programs_only: Default::default(),
         };
         Membership {
             members: (0..nodes).map(|id| (NodeId(id), member(id))).collect(),
