@@ -1027,7 +1027,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [OPR1](bug-OPR1-backup-kept-a-groups-former-owner.md) | A backup of a snapshot gave a group back to its former owner |
 | [OPR2](bug-OPR2-old-jobs-over-restored-arrays.md) | A job of 0.3.0 is carried on over a restored array |
 | [OPR3](bug-OPR3-a-reused-name-inherited-an-unfreed-group.md) | What took a large deleted group's name inherited its snapshots |
-| [OPR4](bug-OPR4-healthy-with-full-drives.md) | `status` says `healthy` while other files fill the drives (open) |
+| [OPR4](bug-OPR4-healthy-with-full-drives.md) | `status` said `healthy` while other files filled the drives |
 | [OPR5](bug-OPR5-a-restore-showed-a-new-owner-old-values.md) | A restore showed a new owner old values |
 | [OPR6](bug-OPR6-a-new-owners-write-opens-old-versions.md) | A new owner's first write opens old versions |
 | [OPR7](bug-OPR7-a-rewrite-is-taken-for-a-restore.md) | A rewrite is taken for a restore |

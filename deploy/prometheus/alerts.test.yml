@@ -29,6 +29,7 @@ tests:
       - {series: 'saltpan_flash_capacity_bytes{instance="a"}', values: 100x60}
       - {series: 'saltpan_damaged_shards_total{instance="a"}', values: 0x10 1x50}
       - {series: 'saltpan_flash_drives_failed{instance="a"}', values: 1x60}
+      - {series: 'saltpan_flash_missing_bytes{instance="a"}', values: 11x60}
       - {series: 'saltpan_flash_slow{instance="a"}', values: 1x60}
       - {series: 'saltpan_answers_slow{instance="a"}', values: 1x60}
       - {series: 'saltpan_rejected_connections_total{instance="a"}', values: 0+50x60}
@@ -42,6 +43,7 @@ tests:
           - {labels: '{alertname="SaltpanNodeDown"}', value: 1}
           - {labels: '{alertname="SaltpanNodeCutOff"}', value: 1}
           - {labels: '{alertname="SaltpanFlashNearlyFull"}', value: 1}
+          - {labels: '{alertname="SaltpanFlashTaken"}', value: 1}
           - {labels: '{alertname="SaltpanDamagedShards"}', value: 1}
           - {labels: '{alertname="SaltpanDriveFailed"}', value: 1}
           - {labels: '{alertname="SaltpanSlowDisk"}', value: 1}

@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: The pool's flash is {{ $value | humanizePercentage }} full. Repair needs room.
 
+      - alert: SaltpanFlashTaken
+        expr: saltpan_flash_missing_bytes / (saltpan_flash_capacity_bytes > 0) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Other files have taken {{ $value | humanizePercentage }} of the flash that {{ $labels.instance }} offers."
+
       - alert: SaltpanDamagedShards
         expr: increase(saltpan_damaged_shards_total[1h]) > 0
         labels: {severity: ticket}

@@ -134,12 +134,20 @@ def test_one_user_leaves_flash_for_the_next_in_a_pool_that_has_grown(small_disk:
         assert stand_ins.connect().open("small")[:].tolist() == [1] * 3
 
 
-@pytest.mark.open_bug("OPR4", shows="often")
 def test_status_says_that_other_files_have_filled_the_drives(small_disk: None, public_dir) -> None:
+    """OPR4."""
+
+    def is_named() -> bool:
+        return any("other files have filled" in it for it in stand_ins.status()["problems"])
+
     with standins.running(1) as stand_ins:
         stand_ins.wait_for_health()
+        assert not is_named()
         length = shutil.disk_usage(public_dir / "d").free - 20_000_000
         subprocess.run(["fallocate", "--length", str(length), public_dir / "d/other"], check=True)
         with pytest.raises(saltpan.NoSpace):
             stand_ins.connect().create("a", 64 << 20, "u1")[:] = standins.noise(0, 64 << 20)
-        assert stand_ins.status()["problems"]
+        standins.wait_until(is_named, "status to name the drives")
+        assert stand_ins.total("flash_missing_bytes") > stand_ins.total("flash_capacity_bytes") / 10
+        (public_dir / "d/other").unlink()
+        standins.wait_until(lambda: not is_named(), "status to see the room")

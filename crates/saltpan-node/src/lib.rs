@@ -4,6 +4,7 @@ mod allocator;
 mod archives;
 mod config;
 mod core_wait;
+mod crowding;
 mod daemon;
 mod dirs;
 mod drives;

@@ -224,6 +224,8 @@ fn is_level(name: &str) -> bool {
             "nodes_known_up",
             "quarantined_shards",
             "flash_slow",
+            "flash_missing_bytes",
+            "flash_crowded_out",
             "answers_slow",
             "flash_files_unreadable",
             "flash_drives_failed",

@@ -93,7 +93,7 @@ pub(crate) fn missing_bytes(first: &Path, first_drive_bytes: u64, size_bytes: u6
     most_bytes.saturating_sub(size_bytes)
 }
 
-fn allocated_bytes(folder: &Path) -> u64 {
+pub(crate) fn allocated_bytes(folder: &Path) -> u64 {
     let files = fs::read_dir(folder).into_iter().flatten().flatten();
     files.filter_map(|file| file.metadata().ok()).map(|about| about.blocks() * 512).sum()
 }

@@ -330,6 +330,10 @@ impl Report {
             "with shards that are damaged, unreadable or deleted: repair replaces them; look at the disk",
         );
         complain(
+            &|node| node.counter("flash_crowded_out") > 0 && node.counter("directory_only") == 0,
+            "with drives that other files have filled, so writes may get `NoSpace`: remove those files, or lower `flash`",
+        );
+        complain(
             &|node| node.counter("flash_drives_failed") > 0,
             "with a failed drive, which its log names: repair replaces its shards; replace the drive and restart the node",
         );
