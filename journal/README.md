@@ -1126,3 +1126,5 @@ The designs and checks that several of them share:
 - [Tests for six bugs that had none](showing-six-admitted-bugs.md)
 - [The first testers' scripts, run again](the-first-testers-scripts-again.md)
 - [Two alarms of the record checker](two-alarms-of-the-record.md)
+- [Serving a dataset over HTTP](serving.md)
+- [Nodes that only run programs](programs-only-nodes.md)

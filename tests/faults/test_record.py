@@ -43,3 +43,17 @@ def test_a_record_of_clones_keeps_the_promises():
     assert summary["violations"] == {}
     assert summary["checked"]["130"], "a clone was read"
     assert done.returncode == 0
+
+
+def test_a_record_with_readers_over_http_and_a_node_that_only_runs_programs_keeps_the_promises():
+    command = [sys.executable, "-m", "tests.record", "--nodes", "5", "--seconds", "10", "--login"]
+    command += ["--roles", "cutter=2,forecaster=1,browser=2", "--faults", "pair,kill,restart,wipe"]
+    command += ["--ballast", "8", "--datasets", "days"]
+    command += ["--dir", os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")]
+    options = {"cwd": Path(__file__).parents[2], "env": default_environment(), "text": True}
+    done = subprocess.run(command, stdout=subprocess.PIPE, **options)
+    print(done.stdout)
+    summary = json.loads(done.stdout.splitlines()[-1])
+    assert summary["violations"] == {}
+    assert {"160", "161", "162", "163"} <= summary["checked"].keys()
+    assert done.returncode == 0

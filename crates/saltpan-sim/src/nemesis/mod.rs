@@ -155,7 +155,8 @@ impl Nemesis {
     async fn strike_programs_only(&self) -> Result<(), Violation> {
         let strike = async |node: usize| {
             sleep(self.rng.millis(0..6000)).await;
-            if self.rng.percent(30) || !self.aim.claim(node) {
+            let is_lost_for_good = self.cluster.host(node).is_none();
+            if is_lost_for_good || self.rng.percent(30) || !self.aim.claim(node) {
                 return Ok(());
             }
             self.cluster.history().count("victims: only runs programs", 1);
