@@ -66,6 +66,7 @@ class Room:
     flash_bytes: int | None
     held_bytes: int
     domains: int
+    group_quotas: dict[int, tuple[int, int]]
 
 class Range(Protocol):
     @property

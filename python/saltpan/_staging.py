@@ -55,7 +55,7 @@ class Stage:
         self.is_private = False
         """Whether the new arrays are for their owner alone, wherever they go."""
         self._groups: list[str] = []
-        self._host = _nearest_group(pool, name)
+        self._host = nearest_group(pool, name)
         """The group that was to take it when the work began."""
 
     def create(self, dataset: Dataset) -> list[Array]:
@@ -127,7 +127,7 @@ class Stage:
 
     def check_host(self) -> None:
         """Anyone can take a free name while the values are written, and must not get them."""
-        if (host := _nearest_group(self.pool, self._name)) is None:
+        if (host := nearest_group(self.pool, self._name)) is None:
             return
         self.revision.expect(host.id, host.name)
         if host.id != (self._host and self._host.id) and _access.is_a_strangers(self.pool, host):
@@ -340,7 +340,7 @@ def check_free(pool: Pool, name: str) -> _native.GroupInfo | None:
 
 def check_may_publish(pool: Pool, name: str) -> None:
     """Raises unless the caller may add to the group of this name, or else to the nearest above."""
-    if group := _nearest_group(pool, name):
+    if group := nearest_group(pool, name):
         _access.check_may_add(pool, group)
 
 
@@ -368,7 +368,7 @@ def is_held(pool: Pool, home: str) -> bool:
     return False
 
 
-def _nearest_group(pool: Pool, name: str) -> _native.GroupInfo | None:
+def nearest_group(pool: Pool, name: str) -> _native.GroupInfo | None:
     for above in reversed(lineage(name)):
         with contextlib.suppress(NotFound):
             return pool._connection().open_group(above)

@@ -82,8 +82,11 @@ pub enum CatalogCommand {
         #[arg(required = true, value_name = "NAME")]
         names: Vec<String>,
     },
-    /// Show what each user stores, or limit one user
+    /// Show what each user stores, or limit one user or Unix group
     Quota {
+        /// The name is a Unix group's: limit the arrays that have that group, whoever owns them
+        #[arg(long, short, requires = "user")]
+        group: bool,
         /// The user to limit, by name or number
         #[arg(requires = "limit")]
         user: Option<String>,
@@ -139,12 +142,16 @@ pub fn run(target: &Target, command: CatalogCommand) -> Result<()> {
             vec![Revision::of(edits).into()]
         }
         CatalogCommand::Mv { from, to } => return Ok(pool.rename(&from, &to, None)?),
-        CatalogCommand::Quota { user: Some(user), limit: Some(limit) } => {
+        CatalogCommand::Quota { group, user: Some(user), limit: Some(limit) } => {
             let size = (limit != "none")
                 .then(|| limit.parse::<Size>())
                 .transpose()
                 .map_err(|why| anyhow!(why))?;
-            vec![CatalogChange::SetQuota { uid: user_id(&user)?, bytes: size.map(|size| size.0) }]
+            let bytes = size.map(|size| size.0);
+            vec![match group {
+                true => CatalogChange::SetGroupQuota { gid: group_id(&user)?, bytes },
+                false => CatalogChange::SetQuota { uid: user_id(&user)?, bytes },
+            }]
         }
         CatalogCommand::Quota { .. } => return list_quotas(&pool),
         CatalogCommand::Rm { recursive, names } => return delete(&pool, &names, recursive),
@@ -430,8 +437,8 @@ fn list_snapshots(pool: &Pool) -> Result<()> {
 }
 
 fn list_quotas(pool: &Pool) -> Result<()> {
-    let users = pool.status()?.directory.map_err(|why| anyhow!(why))?.users;
-    let rows = users.into_iter().map(|(uid, user)| {
+    let directory = pool.status()?.directory.map_err(|why| anyhow!(why))?;
+    let rows = directory.users.into_iter().map(|(uid, user)| {
         vec![
             user_name(uid),
             Size(user.stored_bytes).to_string(),
@@ -441,7 +448,14 @@ fn list_quotas(pool: &Pool) -> Result<()> {
             Size(user.shared_bytes).to_string(),
         ]
     });
-    print(&["USER", ">STORED", ">QUOTA", ">OLD VERSIONS", ">DIRECTORY", ">SHARED"], rows.collect())
+    print(
+        &["USER", ">STORED", ">QUOTA", ">OLD VERSIONS", ">DIRECTORY", ">SHARED"],
+        rows.collect(),
+    )?;
+    let rows = directory.group_quotas.into_iter().map(|(gid, it)| {
+        vec![group_name(gid), Size(it.stored_bytes).to_string(), Size(it.quota_bytes).to_string()]
+    });
+    print(&["GROUP", ">STORED", ">QUOTA"], rows.collect())
 }
 
 fn print(headings: &[&str], rows: Vec<Vec<String>>) -> Result<()> {

@@ -26,6 +26,9 @@ pub(crate) struct Catalog {
     pub operators: BTreeSet<u32>,
     #[serde(default)]
     pub schedules: OrdMap<ScheduleKey, Schedule>,
+    /// By Unix group, in bytes. Users' quotas are in the membership, since every node needs those.
+    #[serde(default)]
+    pub group_quotas: BTreeMap<u32, u64>,
 }
 
 /// See [`ScheduleInfo`](saltpan_proto::schedule::ScheduleInfo).

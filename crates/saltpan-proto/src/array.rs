@@ -363,6 +363,8 @@ pub enum CatalogChange {
     AcceptRecovery { is_for_everyone: bool },
     /// Changes the schedule of snapshots of this prefix, or does what it has due.
     Schedule { prefix: String, change: crate::schedule::ScheduleChange },
+    /// Limits the written bytes of the arrays that have a Unix group. For operators.
+    SetGroupQuota { gid: u32, bytes: Option<u64> },
 }
 
 impl From<Revision> for CatalogChange {
@@ -441,7 +443,10 @@ impl CatalogChange {
             | Self::Purge { name, .. }
             | Self::DeleteSnapshot { name, .. } => check_name(name),
             Self::Schedule { prefix, change } => change.check(prefix),
-            Self::SetQuota { .. } | Self::Settle { .. } | Self::AcceptRecovery { .. } => Ok(()),
+            Self::SetQuota { .. }
+            | Self::SetGroupQuota { .. }
+            | Self::Settle { .. }
+            | Self::AcceptRecovery { .. } => Ok(()),
         }
     }
 }

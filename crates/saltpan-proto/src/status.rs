@@ -182,6 +182,18 @@ pub struct DirectoryStatus {
     /// The schedules of snapshots whose last attempt has failed.
     #[serde(default)]
     pub failing_schedules: Vec<(crate::schedule::ScheduleKey, crate::schedule::Failure)>,
+    /// The Unix groups that have a quota. This list is never cut short.
+    #[serde(default)]
+    pub group_quotas: BTreeMap<u32, GroupQuota>,
+}
+
+/// A Unix group's quota, and how much of it is used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupQuota {
+    /// What their owners pay for, of the newest versions of the arrays that have this group.
+    pub stored_bytes: u64,
+    /// The most that they may.
+    pub quota_bytes: u64,
 }
 
 /// What one user makes the pool hold.

@@ -1,6 +1,6 @@
 //! What an import needs to know to tell, before it starts, that it will not fit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pyo3::prelude::*;
 use saltpan_codec::{Encoder, FRAME_BYTES, Grain, Learnt};
@@ -25,6 +25,8 @@ pub struct Room {
     held_bytes: u64,
     /// The failure domains that have flash.
     domains: usize,
+    /// By Unix group, its quota and how much of that is used.
+    group_quotas: BTreeMap<u32, (u64, u64)>,
 }
 
 impl Room {
@@ -47,6 +49,9 @@ impl Room {
             flash_bytes: flash_bytes.map(|bytes| bytes / 100 * OPERATOR_FLASH_PERCENT),
             held_bytes: directory.held_bytes.values().sum(),
             domains: BTreeSet::from_iter(holders.map(|node| &node.domain)).len(),
+            group_quotas: (directory.group_quotas.iter())
+                .map(|(&gid, it)| (gid, (it.quota_bytes, it.stored_bytes)))
+                .collect(),
         })
     }
 }

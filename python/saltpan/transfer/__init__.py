@@ -61,7 +61,7 @@ def import_dataset(
             reader.check_used({each.path: each.dims for each in dataset.variables})
             _decomposition.of(dataset).warn_if_a_tile(str(source))
             if room_check:
-                _room.check_variables(pool, dataset.variables)
+                _room.check_variables(pool, name, dataset.variables)
             arrays = hidden.create(dataset)
             copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
         if listed:

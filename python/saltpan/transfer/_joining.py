@@ -303,7 +303,7 @@ class Join:
 
         copied = plan.append.copied_bytes if plan.append else 0
         why = f", since {plan.append.why_copied}" if plan.append and copied else ""
-        _room.check(self.pool, sum(sizes) + copied, why, samples)
+        _room.check(self.pool, self.name, sum(sizes) + copied, why, samples)
 
     def _work(
         self, stage: Stage, timeout: float | None, mapper: MapFunction

@@ -1,4 +1,4 @@
-"""Whether an import fits in the user's quota and on the pool's flash, asked before it starts."""
+"""Whether an import fits in the quotas and on the pool's flash, asked before it starts."""
 
 import contextlib
 import math
@@ -13,7 +13,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan import _native
+from saltpan import _native, _staging
+from saltpan._access import STICKY
 from saltpan._dataset import Variable
 from saltpan.account import format_bytes
 from saltpan.errors import Error, NoSpace
@@ -27,9 +28,9 @@ _WIDE_DOMAINS = 15
 
 
 def check(
-    pool: Pool, added_bytes: int, why: str, samples: Callable[[], Iterable[NDArray[Any]]]
+    pool: Pool, name: str, added_bytes: int, why: str, samples: Callable[[], Iterable[NDArray[Any]]]
 ) -> None:
-    """Raises `NoSpace` if so many more bytes cannot fit. Where in doubt, it takes them to fit.
+    """Raises `NoSpace` if so many more bytes cannot fit under `name`. In doubt, they fit.
 
     `why` explains a figure that is more than the files' own. Each of the `samples` stands for an
     equal share of the bytes. They are read only if the answer depends on the values.
@@ -43,13 +44,18 @@ def check(
         return
     needs = f"this import needs room for {format_bytes(added_bytes)}{why}"
     shares = cache(lambda: [(_nonzero_share(it), _compressed_share(it)) for it in samples()])
-    if room.quota_bytes is not None and added_bytes > (left := room.quota_bytes - room.own_bytes):
+    quotas = {} if room.quota_bytes is None else {"your": (room.quota_bytes, room.own_bytes)}
+    if room.group_quotas and (gid := _unix_group_of(pool, name)) in room.group_quotas:
+        quotas[f"Unix group {gid}'s"] = room.group_quotas[gid]
+    for whose, (quota_bytes, used_bytes) in quotas.items():
+        if added_bytes <= (left := max(quota_bytes - used_bytes, 0)):
+            continue
         share, error = _mean([nonzero for nonzero, _ in shares()], 0)
         charged = f", or about {format_bytes(round(added_bytes * share))} without its zeros"
         _judge(
-            (added_bytes * share, added_bytes * error, max(left, 0)),
-            f"{needs}{charged * (share < 1)}, and {format_bytes(max(left, 0))} is left of your "
-            f"quota of {format_bytes(room.quota_bytes)}",
+            (added_bytes * share, added_bytes * error, left),
+            f"{needs}{charged * (share < 1)}, and {format_bytes(left)} is left of {whose} "
+            f"quota of {format_bytes(quota_bytes)}",
             "ask an operator to raise it with `saltpan quota`",
         )
     if room.flash_bytes is None:
@@ -69,10 +75,12 @@ def check(
     )
 
 
-def check_variables(pool: Pool, variables: Sequence[Variable]) -> None:
+def check_variables(pool: Pool, name: str, variables: Sequence[Variable]) -> None:
     """Likewise, for all of some variables of an open file."""
     sizes = [each.nbytes for each in variables]
-    check(pool, sum(sizes), "", lambda: (sample(variables[n], at) for n, at in sampled(sizes)))
+    check(
+        pool, name, sum(sizes), "", lambda: (sample(variables[n], at) for n, at in sampled(sizes))
+    )
 
 
 def sampled(sizes: Sequence[int]) -> Iterator[tuple[int, float]]:
@@ -94,6 +102,16 @@ def sample(variable: Variable, share: float) -> NDArray[Any]:
         for at, n, length in zip(corner, tile, shape, strict=True)
     ]
     return read_tile(variable, tuple(slice(at, at + n) for at, n in zip(starts, tile, strict=True)))
+
+
+def _unix_group_of(pool: Pool, name: str) -> int | None:
+    """That of a dataset's arrays, if they have one, or else the one that its place gives them."""
+    if gids := {each.group for each in pool._arrays(name, with_attrs=False)}:
+        return gids.pop() if len(gids) == 1 else None
+    home = _staging.nearest_group(pool, name)
+    if home is None or home.mode & STICKY:
+        return os.getegid()
+    return home.group if home.group in {os.getegid(), *os.getgroups()} else None
 
 
 def _least_coding_factor(domains: int) -> float:

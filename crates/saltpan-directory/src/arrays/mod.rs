@@ -2,6 +2,7 @@
 
 mod absent;
 mod array;
+mod by_group;
 mod capture;
 mod changes;
 mod checks;
@@ -38,6 +39,7 @@ use serde::{Deserialize, Serialize};
 use self::absent::AbsentReaders;
 use self::array::Pinners;
 pub(crate) use self::array::{Array, Epoch, kind};
+use self::by_group::ByGroup;
 pub(crate) use self::capture::{Capture, SavedRecord};
 use self::commit_log::CommitLogs;
 use self::copies::Copies;
@@ -98,6 +100,8 @@ pub(crate) struct Arrays {
     changed: Vec<(ArrayId, Version)>,
     #[serde(skip)]
     pub copies: Copies,
+    #[serde(skip)]
+    pub by_group: ByGroup,
     pub doubts: Doubts,
     pub write_history: WriteHistory,
     /// Those that an entry has made or updated, while a rebuild wants to know.
@@ -168,6 +172,7 @@ impl Arrays {
         self.usage.recharge(owner_of(&array), Cost::default(), array.owners_cost());
         self.description_bytes += array.description_bytes();
         self.copies.add(&array);
+        self.by_group.add(&array);
         self.write_history.take_from(&mut array);
         self.by_id.insert(array.id, Arc::new(array));
     }
@@ -185,7 +190,10 @@ impl Arrays {
 
     /// Works out what a Raft snapshot does not have.
     pub fn count_copies(&mut self) {
-        self.by_id.values().for_each(|array| self.copies.add(array));
+        for array in self.by_id.values() {
+            self.copies.add(array);
+            self.by_group.add(array);
+        }
     }
 
     /// Has a user's named snapshot hold an array's `version`, or with no user, no longer.
@@ -209,7 +217,9 @@ impl Arrays {
     pub fn change_shared_bytes(&mut self, id: ArrayId, change: i64) {
         let Some(array) = self.by_id.get_mut(&id).map(Arc::make_mut) else { return };
         let old = array.owners_cost();
+        self.by_group.remove(array);
         array.free_bytes = array.free_bytes.saturating_add_signed(change);
+        self.by_group.add(array);
         self.usage.recharge(owner_of(array), old, array.owners_cost());
     }
 
@@ -227,9 +237,11 @@ impl Arrays {
         self.usage.recharge(owner_of(array), array.owners_cost(), Cost::default());
         let before = (array.last_write, array.is_deleted());
         self.copies.remove(array);
+        self.by_group.remove(array);
         change(array);
         self.write_history.take_from(array);
         self.copies.add(array);
+        self.by_group.add(array);
         if before != (array.last_write, array.is_deleted()) {
             array.modified_s = self.unix_s;
             self.changed.push((id, before.0));

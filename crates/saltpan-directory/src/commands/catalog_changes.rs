@@ -51,12 +51,18 @@ impl Directory {
             CatalogChange::Purge { name, unchanged_since } => {
                 self.purge(user, &name, unchanged_since)?;
             }
-            CatalogChange::SetQuota { .. } if !user.operator => {
+            CatalogChange::SetQuota { .. } | CatalogChange::SetGroupQuota { .. }
+                if !user.operator =>
+            {
                 return Err(Error::permission_denied("only an operator may set a quota"));
             }
             CatalogChange::SetQuota { uid, bytes } => {
                 self.arrays.doubts.check_quota(uid)?;
                 self.set_quota(uid, bytes);
+            }
+            CatalogChange::SetGroupQuota { gid, bytes } => {
+                self.arrays.doubts.check_group_quota(gid)?;
+                self.set_group_quota(gid, bytes);
             }
             CatalogChange::AcceptRecovery { is_for_everyone } => {
                 self.accept_recovery(user, is_for_everyone)?
@@ -73,6 +79,11 @@ impl Directory {
         membership.quotas.remove(&uid);
         membership.quotas.extend(bytes.map(|bytes| (uid, bytes)));
         membership.changed = self.version;
+    }
+
+    pub(crate) fn set_group_quota(&mut self, gid: u32, bytes: Option<u64>) {
+        self.catalog.group_quotas.remove(&gid);
+        self.catalog.group_quotas.extend(bytes.map(|bytes| (gid, bytes)));
     }
 
     /// Deletes an array or a whole group, with no checks. None of it may be being published.

@@ -96,6 +96,10 @@ impl Directory {
                 self.arrays.get(it).map_or(0, |it| it.access.owner)
             });
         }
+        // A hidden array may yet get another group, so that is checked when it gets its name.
+        if !self.arrays.tree.is_hidden(id) {
+            self.shares().check_group_quota(target.access.group, 0, added_bytes)?;
+        }
         let is_overdrawn = self.is_overdraft((source, version), target, added_bytes);
         let source = source.id;
         if is_overdrawn {

@@ -162,6 +162,7 @@ impl Directory {
         if changes_any || has_edits {
             self.check_lengths(batch.lengths.values())?;
         }
+        self.check_group_quotas_to_publish(&batch.staging)?;
         // The batch's own user has been paying all along.
         for (&owner, &(data_bytes, memory_bytes)) in
             growth.iter().filter(|it| *it.0 != batch.user.uid)
@@ -197,6 +198,19 @@ impl Directory {
         }
         checked.into_iter().for_each(|checked| self.apply_revision(&user, checked));
         Ok(Attempt::Busy)
+    }
+
+    /// Staged bytes count for no Unix group until now. Those of a lent array count for its own.
+    fn check_group_quotas_to_publish(&self, stagings: &[Staging]) -> Result<()> {
+        let mut growth = BTreeMap::<u32, i128>::new();
+        for staging in stagings {
+            let target = self.not_gone(staging.target)?;
+            *growth.entry(target.access.group).or_default() += staging.growth_bytes;
+            if let Some(lent) = self.arrays.get(staging.id).filter(|_| staging.is_lent) {
+                *growth.entry(lent.access.group).or_default() -= i128::from(lent.charged_bytes());
+            }
+        }
+        self.shares().check_growth_of_groups(&growth)
     }
 
     fn lacks_room_to_split(&self, id: TxnId) -> bool {

@@ -11,9 +11,10 @@ impl Directory {
         let room_bytes = std::mem::replace(&mut self.nodes.room_bytes, AMPLE_BYTES);
         let flash_bytes = std::mem::replace(&mut self.nodes.flash_bytes, AMPLE_BYTES);
         let quotas = std::mem::take(&mut self.nodes.membership.quotas);
+        let group_quotas = std::mem::take(&mut self.catalog.group_quotas);
         let result = change(self);
         (self.nodes.room_bytes, self.nodes.flash_bytes) = (room_bytes, flash_bytes);
-        self.nodes.membership.quotas = quotas;
+        (self.nodes.membership.quotas, self.catalog.group_quotas) = (quotas, group_quotas);
         result
     }
 
@@ -35,6 +36,11 @@ impl Directory {
     /// What setting a user's quota is about to do.
     pub(super) fn quota_change_of(&self, uid: u32) -> Other {
         Other::Quota { uid, old_bytes: self.membership().quotas.get(&uid).copied() }
+    }
+
+    /// Likewise for a Unix group.
+    pub(super) fn group_quota_change_of(&self, gid: u32) -> Other {
+        Other::GroupQuota { gid, old_bytes: self.catalog.group_quotas.get(&gid).copied() }
     }
 
     /// Has a snapshot's arrays keep its version. Each one's owner pays, so no purge takes it away.

@@ -70,6 +70,10 @@ pub(super) enum Other {
     },
     /// A hidden array by which a program knows that the change has been made. It goes if that is undone.
     MadeReceipt(String),
+    GroupQuota {
+        gid: u32,
+        old_bytes: Option<u64>,
+    },
 }
 
 /// These changes, and those of the doubts that they closed.
@@ -102,6 +106,7 @@ impl Other {
                 format!("purged {name:?}")
             }
             Self::Quota { uid, .. } => format!("set the quota of user {uid}"),
+            Self::GroupQuota { gid, .. } => format!("set the quota of Unix group {gid}"),
             Self::Closed { record, outcome } => {
                 let verb = match outcome {
                     Some(Outcome::Committed) => "kept",
@@ -201,8 +206,18 @@ impl Doubts {
     /// Fails for a user whose quota is in doubt.
     pub fn check_quota(&self, uid: u32) -> Result<()> {
         let sets_it = |it: &&Other| matches!(it, Other::Quota { uid: of, .. } if *of == uid);
-        let found = self.open.values().find(|it| with_inner(&it.others).iter().any(sets_it));
-        found.map_or(Ok(()), |record| Err(record.error(&format!("the quota of user {uid}"))))
+        self.check_none(sets_it, &format!("the quota of user {uid}"))
+    }
+
+    /// Likewise for a Unix group.
+    pub fn check_group_quota(&self, gid: u32) -> Result<()> {
+        let sets_it = |it: &&Other| matches!(it, Other::GroupQuota { gid: of, .. } if *of == gid);
+        self.check_none(sets_it, &format!("the quota of Unix group {gid}"))
+    }
+
+    fn check_none(&self, changes_it: impl Fn(&&Other) -> bool, subject: &str) -> Result<()> {
+        let found = self.open.values().find(|it| with_inner(&it.others).iter().any(&changes_it));
+        found.map_or(Ok(()), |record| Err(record.error(subject)))
     }
 
     /// Fails for a snapshot whose making or deletion is in doubt. `None` stands for any.

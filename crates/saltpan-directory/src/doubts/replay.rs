@@ -52,6 +52,7 @@ enum Subject {
     Name(String),
     Snapshot(String),
     Quota(u32),
+    GroupQuota(u32),
     Doubt(u64),
     /// For all the transactions that changed nothing that can be seen.
     Nothing,
@@ -100,7 +101,7 @@ impl Replay {
             matches!(other, Some(Other::PlannedPurge { .. })).then(|| directory.clone());
         let target = trial.as_mut().unwrap_or(directory);
         let apply = |it: &mut Directory| it.apply_within(version, command, allowance);
-        let sets_quota = matches!(other, Some(Other::Quota { .. }));
+        let sets_quota = matches!(other, Some(Other::Quota { .. } | Other::GroupQuota { .. }));
         let _ = match self.is_fuller && own.is_some() && !sets_quota {
             true => target.without_limits(apply),
             false => apply(target),
@@ -183,7 +184,7 @@ impl Replay {
         }
         let is_operators = others.iter().any(|other| match other {
             Other::Closed { record, .. } => record.doubt.owner.is_none(),
-            other => matches!(other, Other::Quota { .. }),
+            other => matches!(other, Other::Quota { .. } | Other::GroupQuota { .. }),
         });
         let owner = owners.first().copied().filter(|_| owners.len() == 1 && !is_operators);
         let [before, after] = sides.map(|it| directory.add_side(it, owner.unwrap_or(0)));
@@ -257,7 +258,10 @@ impl Change {
                 self.names.extend(record.doubt.names.iter().cloned());
                 self.is_listed |= record.is_listed;
             }
-            Other::Quota { .. } | Other::Reopened(_) | Other::MadeReceipt(_) => {}
+            Other::Quota { .. }
+            | Other::GroupQuota { .. }
+            | Other::Reopened(_)
+            | Other::MadeReceipt(_) => {}
         }
         self.others.push(other);
     }
@@ -266,6 +270,7 @@ impl Change {
         let others = with_inner(&self.others).into_iter().filter_map(|other| match other {
             Other::Closed { record, .. } => Some(Subject::Doubt(record.doubt.id)),
             Other::Quota { uid, .. } => Some(Subject::Quota(*uid)),
+            Other::GroupQuota { gid, .. } => Some(Subject::GroupQuota(*gid)),
             other => other.snapshot().cloned().map(Subject::Snapshot),
         });
         let all = Vec::from_iter(self.names.iter().cloned().map(Subject::Name).chain(others));
@@ -315,6 +320,7 @@ fn other_in(directory: &Directory, version: Version, command: &Command) -> Optio
             Other::PlannedPurge { uid: user.uid, name: name.clone(), purge }
         }
         &CatalogChange::SetQuota { uid, .. } => directory.quota_change_of(uid),
+        &CatalogChange::SetGroupQuota { gid, .. } => directory.group_quota_change_of(gid),
         _ => return None,
     })
 }

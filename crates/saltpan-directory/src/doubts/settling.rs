@@ -88,6 +88,7 @@ impl Directory {
             Other::MadeSnapshot(_)
             | Other::MadeReceipt(_)
             | Other::Quota { .. }
+            | Other::GroupQuota { .. }
             | Other::Closed { .. }
             | Other::Reopened(_) => {}
         }
@@ -113,6 +114,11 @@ impl Directory {
                 let name = snapshot.name.clone();
                 self.add_snapshot(snapshot, purged);
                 Some(Other::MadeSnapshot(name))
+            }
+            Other::GroupQuota { gid, old_bytes } => {
+                let change = self.group_quota_change_of(gid);
+                self.set_group_quota(gid, old_bytes);
+                Some(change)
             }
             Other::Quota { uid, old_bytes } => {
                 let change = self.quota_change_of(uid);

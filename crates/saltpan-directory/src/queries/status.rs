@@ -60,6 +60,7 @@ impl Directory {
             safety: Safety::default(),
             forced_recoveries: self.forced_recoveries.clone(),
             failing_schedules: self.failing_schedules().take(MAX_LISTED).collect(),
+            group_quotas: self.shares().group_quotas(),
         }
     }
 

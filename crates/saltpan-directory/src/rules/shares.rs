@@ -9,9 +9,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
-use saltpan_proto::status::UserStatus;
+use saltpan_proto::status::{GroupQuota, UserStatus};
 use saltpan_proto::{
-    Error, Piece, Reason, Result, Series, Size, Source, Tile, TxnId, User, Version,
+    Access, Error, Piece, Reason, Result, Series, Size, Source, Tile, TxnId, User, Version,
 };
 
 use crate::arrays::{Array, Arrays, Epoch};
@@ -397,18 +397,30 @@ impl Shares<'_> {
     pub fn check_flash_room(self, commit: &Commit, budget: &StepBudget) -> Result<()> {
         let is_limited =
             |uid| self.quota(uid).is_some() || (!commit.user.operator && !self.has_flash(uid, 0));
-        let mut growth: BTreeMap<u32, i128> = BTreeMap::new();
+        let (mut by_owner, mut by_group) = (BTreeMap::<u32, i128>::new(), BTreeMap::new());
         let table_bytes: u64 = commit.series.iter().map(Series::table_bytes).sum();
         for (id, writes) in by_array(commit.writes.iter()) {
             let array = self.arrays.existing(id)?;
-            if is_limited(array.access.owner) {
-                *growth.entry(array.access.owner).or_insert(table_bytes.into()) +=
-                    self.growth_bytes(array, writes, budget);
+            let Access { owner, group, .. } = array.access;
+            let is_limited = is_limited(owner);
+            if is_limited || self.catalog.group_quotas.contains_key(&group) {
+                let added_bytes = self.growth_bytes(array, writes, budget);
+                *by_group.entry(group).or_default() += added_bytes;
+                if is_limited {
+                    *by_owner.entry(owner).or_insert(table_bytes.into()) += added_bytes;
+                }
             }
         }
         budget.check()?;
-        let mut growing = growth.into_iter().filter(|&(_, added)| added > 0);
+        self.check_growth_of_groups(&by_group)?;
+        let mut growing = by_owner.into_iter().filter(|&(_, added)| added > 0);
         growing.try_for_each(|(uid, added)| self.check_flash(&commit.user, uid, added as u64))
+    }
+
+    /// Checks the quotas of those Unix groups whose arrays grow.
+    pub fn check_growth_of_groups(self, growth: &BTreeMap<u32, i128>) -> Result<()> {
+        let mut growing = growth.iter().filter(|&(_, &added)| added > 0);
+        growing.try_for_each(|(&gid, &added)| self.check_group_quota(gid, 0, added as u64))
     }
 
     /// Whether `uid` may store `added_bytes` more. A snapshot adds none at first. What it comes to
@@ -421,14 +433,47 @@ impl Shares<'_> {
     /// Whether a user's quota has room for `added_bytes`, in place of `uncounted_bytes` of what they use.
     pub fn check_quota(self, uid: u32, uncounted_bytes: u64, added_bytes: u64) -> Result<()> {
         let used_bytes = self.quota_used_bytes(uid).saturating_sub(uncounted_bytes);
-        match self.quota(uid) {
+        self.check_within(self.quota(uid), used_bytes, added_bytes, || Limit::Quota.reached_by(uid))
+    }
+
+    /// Likewise for a Unix group.
+    pub fn check_group_quota(self, gid: u32, uncounted_bytes: u64, added_bytes: u64) -> Result<()> {
+        let used_bytes = self.arrays.by_group.bytes_of(gid).saturating_sub(uncounted_bytes);
+        self.check_within(
+            self.catalog.group_quotas.get(&gid).copied(),
+            used_bytes,
+            added_bytes,
+            || {
+                format!(
+                    "Unix group {gid} has reached its quota; delete some of its arrays, or ask an \
+                 operator for a larger quota"
+                )
+            },
+        )
+    }
+
+    pub fn group_quotas(self) -> BTreeMap<u32, GroupQuota> {
+        let status = |(&gid, &quota_bytes)| {
+            (gid, GroupQuota { stored_bytes: self.arrays.by_group.bytes_of(gid), quota_bytes })
+        };
+        self.catalog.group_quotas.iter().map(status).collect()
+    }
+
+    fn check_within(
+        self,
+        quota: Option<u64>,
+        used_bytes: u64,
+        added_bytes: u64,
+        who_has_reached_it: impl Fn() -> String,
+    ) -> Result<()> {
+        match quota {
             Some(quota) if used_bytes.saturating_add(added_bytes) > quota => {
                 if let Some(unmet) = self.unmet {
                     unmet.is_over_quota.store(true, Ordering::Relaxed);
                 }
                 Err(Error::no_space(format!(
                     "{}: it is {}, of which {} is used, and this adds {}",
-                    Limit::Quota.reached_by(uid),
+                    who_has_reached_it(),
                     Size(quota),
                     Size(used_bytes),
                     Size(added_bytes)

@@ -173,6 +173,7 @@ fn catalog_changes(source: ArrayId, version: Version) -> Vec<CatalogChange> {
             lengths: vec![("a".into(), 30)],
         },
         CatalogChange::SetQuota { uid: 1, bytes: Some(100) },
+        CatalogChange::SetGroupQuota { gid: 1, bytes: Some(100) },
     ]
 }
 

@@ -332,6 +332,20 @@ fn a_quota_in_doubt_cannot_be_set_until_it_is_settled() {
 }
 
 #[test]
+fn nor_can_a_unix_groups() {
+    let mut pool = Pool::new(3);
+    let quota = |gid, bytes| CatalogChange::SetGroupQuota { gid, bytes: Some(bytes) };
+    pool.catalog(0, quota(1, 1)).expect("an operator may");
+    let certain = pool.start_tail();
+    pool.catalog(0, quota(1, 2)).expect("an operator may");
+    pool.rebuild(certain);
+    assert!(is_in_doubt(pool.catalog(0, quota(1, 3))));
+    assert!(pool.catalog(0, CatalogChange::SetQuota { uid: 1, bytes: Some(3) }).is_ok());
+    pool.settle_all(Outcome::Refused);
+    assert_eq!(pool.status().group_quotas[&1].quota_bytes, 1);
+}
+
+#[test]
 fn a_commit_that_needed_the_room_of_a_collection_is_not_dropped() {
     let mut pool = Pool::new(3);
     let array = pool.create(spec("a", &[100 << 20]));

@@ -1,5 +1,6 @@
 //! Trying a revision's edits on a copy of the tree. Nothing changes until the whole [`Plan`] is applied.
 
+mod group_quotas;
 mod moves;
 mod nodes;
 mod replacing;
@@ -91,6 +92,7 @@ impl<'a> Draft<'a> {
         if draft.deletes_trees {
             draft.look_for_batches()?;
         }
+        draft.check_group_quotas()?;
         draft.check_room().map(|()| draft.plan)
     }
 
