@@ -58,7 +58,8 @@ impl<'a> Excerpt<'a> {
                 && it.tile.span.end <= bytes.end
         };
         let whole = Vec::from_iter(self.tiles.extract_if(.., is_whole));
-        let ((pieces, tiles), mut mosaics) = (self.flattened(budget), Mosaics::new());
+        let members = self.members(budget);
+        let ((pieces, tiles), mut mosaics) = (self.flattened(members, budget), Mosaics::new());
         let mut write = ArrayWrite { array, appended_rows: None, pieces, tiles };
         for (start, entry) in whole {
             if budget.try_spend(TILE_STEPS + 3 * entry.steps_to_open()) {
@@ -71,23 +72,36 @@ impl<'a> Excerpt<'a> {
 
     /// Whether both map every byte to the same place. It may say no wrongly, if their tiles were cut apart.
     pub fn matches(mut self, mut other: Self, budget: &StepBudget) -> bool {
-        // So only the mosaics that either side has changed are opened.
-        self.tiles.retain(|start, own| {
-            let is_same = |it: &&TileSegment| (&it.tile, &it.mosaic) == (&own.tile, &own.mosaic);
+        // So only the mosaics that differ are opened, and only the tiles that differ are clipped.
+        drop_common(&mut self.tiles, &mut other.tiles, |own, theirs| {
             budget.try_spend(own.steps_to_open() / 64);
-            !(other.tiles.get(start).is_some_and(is_same) && other.tiles.remove(start).is_some())
+            (&own.tile, &own.mosaic) == (&theirs.tile, &theirs.mosaic)
         });
-        self.flattened(budget) == other.flattened(budget) && !budget.is_spent()
+        let [mut own, mut theirs] = [&self, &other].map(|it| it.members(budget));
+        drop_common(&mut own, &mut theirs, Tile::eq);
+        self.flattened(own, budget) == other.flattened(theirs, budget) && !budget.is_spent()
     }
 
-    /// Its runs, and its tiles and members of mosaics, clipped and ascending.
-    fn flattened(self, budget: &StepBudget) -> (Vec<Piece>, Vec<Tile>) {
-        let Self { grid, bytes, mut runs, tiles } = self;
-        let entries = tiles.into_values().take_while(|it| budget.try_spend(it.steps_to_open()));
-        let members = entries.flat_map(TileSegment::members);
-        let members = members.take_while(|_| budget.try_spend(TILE_STEPS));
-        let mut tiles = Vec::new();
-        for tile in members.flat_map(|it| grid.clip(&it.tile, &bytes)) {
+    /// By start, its tiles, and the members of those mosaics that have any of its bytes.
+    fn members(&self, budget: &StepBudget) -> BTreeMap<u64, Tile> {
+        let has_bytes = |it: &&&TileSegment| {
+            it.mosaic.is_none()
+                || (budget.try_spend(TILE_STEPS) && self.grid.clip(&it.tile, &self.bytes).is_some())
+        };
+        let entries = self.tiles.values().filter(has_bytes);
+        let entries = entries.take_while(|it| budget.try_spend(it.steps_to_open() * 3 / 2));
+        entries.flat_map(|it| it.members()).map(|it| (it.tile.span.start, it.tile)).collect()
+    }
+
+    /// Its runs and these of its `members`, clipped and ascending.
+    fn flattened(
+        self,
+        members: BTreeMap<u64, Tile>,
+        budget: &StepBudget,
+    ) -> (Vec<Piece>, Vec<Tile>) {
+        let (Self { grid, bytes, mut runs, .. }, mut tiles) = (self, Vec::new());
+        let members = members.into_values().take_while(|_| budget.try_spend(TILE_STEPS));
+        for tile in members.flat_map(|it| grid.clip(&it, &bytes)) {
             match grid.as_run(&tile) {
                 Some(run) => runs.push(run),
                 None => tiles.push(tile),
@@ -97,6 +111,17 @@ impl<'a> Excerpt<'a> {
         tiles.sort_unstable_by_key(|tile| tile.span.start);
         (Piece::joined(runs), tiles)
     }
+}
+
+/// Removes from both what is the same under one key.
+fn drop_common<T>(
+    own: &mut BTreeMap<u64, T>,
+    theirs: &mut BTreeMap<u64, T>,
+    is_same: impl Fn(&T, &T) -> bool,
+) {
+    own.retain(|key, own| {
+        !(theirs.get(key).is_some_and(|it| is_same(own, it)) && theirs.remove(key).is_some())
+    });
 }
 
 impl SharingWrite {

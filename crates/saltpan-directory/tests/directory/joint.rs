@@ -469,6 +469,35 @@ fn a_finished_field_of_32_768_tiles_takes_about_ten_bytes_for_each_and_a_point_g
 }
 
 #[test]
+fn a_clone_takes_mosaics_whole_and_is_known_to_share_them_however_they_are_joined() {
+    let mut pool = Pool::new(3);
+    let (source, level_bytes) = (write_field(&mut pool, 1), 2048 * 4096);
+    let (entries, version) = (pool.status().map_entries, pool.version());
+    let clone = pool.create(spec("b", &[64, 2048, 4096]));
+    let (name, bytes) = ("b".into(), 0..64 * level_bytes);
+    pool.catalog(1, CatalogChange::Reflink { source, version, name, bytes }).unwrap();
+    assert!(pool.status().map_entries <= 2 * entries);
+    pool.collect(&[]);
+    (0..4).for_each(|_| join(&mut pool, source));
+    assert!(pool.status().map_entries < 2 * entries);
+    let is_shared = |pool: &Pool, bytes| {
+        let arrays = [source, clone].map(|it| (it, pool.version()));
+        pool.directory.query(&Query::Shared { user: user(1), arrays, bytes })
+            == Ok(Answer::Shared(true))
+    };
+    assert!(is_shared(&pool, 0..64 * level_bytes));
+    let point = Index(vec![Axis::range(5, 6), Axis::range(0, 1), Axis::range(0, 1)]);
+    let commit = pool.sweep(clone, &point, 1, &[0, 1, 2]);
+    pool.must(Command::Commit(commit));
+    assert!(
+        is_shared(&pool, 0..5 * level_bytes) && is_shared(&pool, 6 * level_bytes..64 * level_bytes)
+    );
+    assert!(!is_shared(&pool, 0..64 * level_bytes));
+    assert_eq!(pool.status().users[&1].shared_bytes, 64 * level_bytes - 1);
+    pool.restore();
+}
+
+#[test]
 fn mosaics_whose_members_interleave_come_whole_in_few_answers() {
     let mut pool = Pool::new(3);
     let (shape, bytes) = ([2, 256, 96], 2 * 256 * 96);
