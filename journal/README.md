@@ -203,6 +203,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [checking-0.2](checking-0.2.md) | What did the hours of faults and 50,000 new seeds find in the finished code? |
 | [hostile-user-fuzzer](hostile-user-fuzzer.md) | How do we look for valid calls by which one user harms another? |
 | [snapshots-and-names](snapshots-and-names.md) | How did a snapshot show a state that never existed? |
+| [sharing-bytes](sharing-bytes.md) | Who may clone an array, and who pays for what clones share? |
 | [trials-of-0.2](trials-of-0.2.md) | What did fresh testers find, and which rules were wrong? |
 | [trial-of-groups](trial-of-groups.md) | Could a fresh tester make groups, restores, delayed writes or exports lose, mislabel or leak data? |
 | [audit](audit.md) | What did a stranger find by reading it all, and by using it? |
