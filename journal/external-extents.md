@@ -65,7 +65,10 @@ One idle time would bring the thrashing back for any sweep that takes longer, so
 | ARC4 | netCDF and Zarr parts with the same `_FillValue` counted as differently coded. | The default fill is part of a coding only if the variable names none. | |
 | ARC5 | `stage` stopped at the first bad file. | A box that fails is halved, until it reads or two opposite corners fail for the same file. A good file that lies wholly inside a bad one's steps can so be passed over; its bytes are counted as unread. | Halving down to elements takes a call for each lost one. The error's own range is a whole request's, good bytes included. |
 
-ARC3 is open. The mount's file has `time` among the records, so to read it touches the neighbouring bytes of every step.
+ARC3: the mount's file had `time` among the records, and libnetcdf reads 64 KiB around each, so to open it fetched a chunk of every step and failed for any bad file. Now such a dimension is fixed, and a gap lies around each external variable.
+That was not enough, as `strace` showed: to open any file, libnetcdf reads its first 4 MiB, and HDF5 reads 8 bytes at every power of two. So the first gap is that large, and such a probe gets its error without the signal.
+To fit all external variables between two powers of two would have made the file up to four times as long.
+That costs `ncrcat` its record dimension, and makes large files CDF-5. Answering zeros for the neighbours was no option, since libnetcdf serves later reads from that buffer; and a record cannot be padded, since readers compute its size.
 
 ## Who may read
 

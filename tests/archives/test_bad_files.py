@@ -82,7 +82,6 @@ def test_arc5_the_tiles_beside_a_lost_one_are_kept(pool, folder):
     np.testing.assert_array_equal(array[:], values)
 
 
-@pytest.mark.open_bug("ARC3")
 def test_the_mount_gives_the_steps_of_files_that_have_not_changed(
     stand_ins, pool, folder, tmp_path
 ):
@@ -95,3 +94,24 @@ def test_the_mount_gives_the_steps_of_files_that_have_not_changed(
         "mount", mount, "--", sys.executable, "-c", code, mount / "d.nc", check=False
     )
     assert (said.returncode, said.stdout.strip()) == (0, str(values[0].sum())), said.stderr
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
+def test_arc3_to_open_the_mounts_file_needs_no_source(stand_ins, pool, folder, tmp_path, engine):
+    paths = write_steps(folder, values := field(), 2)
+    import_files(pool, paths, "d", along="time", in_place=True)
+    (after := pool.create("d/z", 3, "i2")).dims = ["z"]
+    after[:] = [7, 8, 9]
+    mount = tmp_path / "mnt"
+
+    def printed(expression):
+        code = f"import sys, xarray; d = xarray.open_dataset(sys.argv[1], engine={engine!r}); "
+        command = (sys.executable, "-c", f"{code}print({expression})", mount / "d.nc")
+        return stand_ins.command("mount", mount, "--", *command).stdout.strip()
+
+    (away := folder / "away").mkdir()
+    import_files(pool, write_steps(away, field(1, (6, 700, 900)), 6), "e", in_place=True)
+    (away / "0000.nc").unlink()
+    pool.move("e/temp", "d/gone")
+    assert printed("d.z.values, d.time.dt.day.values") == "[7 8 9] [1 2 3 4 5 6]"
+    assert printed("d.temp.values.tolist()") == str(values.tolist())

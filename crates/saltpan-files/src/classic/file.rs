@@ -11,7 +11,7 @@ pub struct ClassicFile(Layout);
 impl ClassicFile {
     /// That of a group with these `attrs`, `layout` and arrays. Fails unless it can hold them all.
     pub fn new(attrs: &str, layout: &str, arrays: &[ArraySpec]) -> Result<Self> {
-        let schema = Schema::of(attrs, layout, arrays);
+        let schema = Schema::of(attrs, layout, arrays, &[]);
         let refusal = |what: &str| {
             Error::bad_value(format!("classic netCDF cannot hold {what}; choose another format"))
         };

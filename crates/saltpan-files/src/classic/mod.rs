@@ -5,12 +5,12 @@ mod file;
 mod schema;
 mod types;
 
-use saltpan_proto::{ArraySpec, Error, GroupInfo, Result};
+use saltpan_proto::{ArraySpec, BLOCK_BYTES, Error, GroupInfo, Result};
 
 use self::attribute::Attributes;
 pub use self::file::ClassicFile;
-use self::schema::Schema;
 pub(crate) use self::schema::{Declared, FILL_VALUE, LEFT_OUT, last_part};
+use self::schema::{Schema, Variable};
 use crate::layout::{Layout, Section};
 pub(crate) use attribute::fill_element;
 pub use attribute::untagged_json;
@@ -20,11 +20,20 @@ const VARIABLES: u32 = 11;
 const ATTRIBUTES: u32 = 12;
 /// In CDF-2, only the variable that lies last may be larger, or have larger records.
 const MAX_CDF2_BYTES: u64 = (1 << 32) - 4;
+/// More than libnetcdf reads around what it is asked for, which is two of the mount's blocks.
+const GAP_BYTES: u64 = BLOCK_BYTES / 4;
+/// libnetcdf reads so much of a file's start when it opens it.
+const OPENING_BYTES: u64 = 4 << 20;
 
-/// The file of a group that has these arrays, in this order.
-pub(crate) fn layout(group: &GroupInfo, arrays: &[ArraySpec]) -> Result<Layout> {
+/// The file of a group that has these arrays, in this order. `external` has the places of those that
+/// rest on an archive. They are kept apart, so that the others can be read although it fails.
+pub(crate) fn layout(
+    group: &GroupInfo,
+    arrays: &[ArraySpec],
+    external: &[usize],
+) -> Result<Layout> {
     let too_large = || Error::bad_value(format!("{:?} is too large for one file", group.name));
-    lay_out(&Schema::of(&group.attrs, &group.layout, arrays)).ok_or_else(too_large)
+    lay_out(&Schema::of(&group.attrs, &group.layout, arrays, external)).ok_or_else(too_large)
 }
 
 fn lay_out(schema: &Schema) -> Option<Layout> {
@@ -50,9 +59,17 @@ fn fits_cdf2(schema: &Schema) -> bool {
 fn place(schema: &Schema, start: u64) -> Option<(Vec<Section>, u64)> {
     let with_records = || schema.variables.iter().filter(|it| schema.has_records(it));
     let is_alone = with_records().count() == 1;
+    let first_external = schema.variables.iter().find(|it| it.is_external).map(|it| it.array);
+    let gaps = |it: &Variable| match it.is_external && !schema.has_records(it) {
+        true if Some(it.array) == first_external => (OPENING_BYTES, GAP_BYTES),
+        true => (GAP_BYTES, GAP_BYTES),
+        false => (0, 0),
+    };
     let room = |variable| match schema.has_records(variable) && is_alone {
         true => schema.record_bytes(variable),
-        false => schema.record_bytes(variable).next_multiple_of(4),
+        false => {
+            schema.record_bytes(variable).next_multiple_of(4) + gaps(variable).0 + gaps(variable).1
+        }
     };
     let fixed = schema.variables.iter().filter(|it| !schema.has_records(it));
     let first_record = fixed.map(room).try_fold(start, u64::checked_add)?;
@@ -64,7 +81,7 @@ fn place(schema: &Schema, start: u64) -> Option<(Vec<Section>, u64)> {
         let (has_records, record_bytes) =
             (schema.has_records(variable), schema.record_bytes(variable));
         let next = &mut next[usize::from(has_records)];
-        let start = std::mem::replace(next, *next + room(variable));
+        let start = std::mem::replace(next, *next + room(variable)) + gaps(variable).0;
         let (records, stride) =
             if has_records { (schema.records(), stride) } else { (1, record_bytes) };
         let word_bytes = if variable.is_big_endian { 1 } else { variable.kind.bytes() as u64 };

@@ -46,21 +46,29 @@ pub(super) struct Variable {
     pub(super) axes: Vec<(String, u64)>,
     pub(super) kind: Type,
     pub(super) is_big_endian: bool,
+    /// Whether some of its bytes rest on an archive.
+    pub(super) is_external: bool,
     pub(super) attributes: Attributes,
 }
 
 impl Schema {
-    pub(super) fn of(attrs: &str, layout: &str, arrays: &[ArraySpec]) -> Self {
+    pub(super) fn of(attrs: &str, layout: &str, arrays: &[ArraySpec], external: &[usize]) -> Self {
         let (mut variables, mut left_out) = (Vec::new(), Vec::new());
         let mut lengths = Axes::default();
         for (array, spec) in arrays.iter().enumerate() {
             let name = last_part(&spec.name);
             match Variable::of(array, spec, &mut lengths) {
-                Ok(variable) => variables.push(variable),
+                Ok(variable) => {
+                    variables.push(Variable { is_external: external.contains(&array), ..variable })
+                }
                 Err(why) => left_out.push(format!("{name} ({why})")),
             }
         }
-        let record = choose_record(&Declared::parse(layout).unlimited, &variables);
+        // Records put each time beside its step's values, so to read the times would fetch every step.
+        let mut unlimited = Declared::parse(layout).unlimited;
+        let fetched = variables.iter().filter(|it| it.is_external).filter_map(|it| it.axes.first());
+        fetched.for_each(|(dim, _)| unlimited.retain(|it| it != dim));
+        let record = choose_record(&unlimited, &variables);
         variables.retain_mut(|Variable { name, axes, attributes, .. }| {
             let is_empty =
                 axes.iter().any(|(dim, length)| *length == 0 && Some(dim) != record.as_ref());
@@ -125,7 +133,8 @@ impl Variable {
         if !is_name(&name) || !axes.iter().all(|(dim, _)| is_name(dim)) {
             return Err("netCDF does not allow its name, or that of an axis".into());
         }
-        Ok(Self { array, name, axes, kind, is_big_endian: dtype.is_big_endian, attributes })
+        let is_big_endian = dtype.is_big_endian;
+        Ok(Self { array, name, axes, kind, is_big_endian, is_external: false, attributes })
     }
 }
 

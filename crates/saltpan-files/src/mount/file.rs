@@ -43,8 +43,10 @@ impl File {
             |name: &str| changes[listing.arrays.partition_point(|it| it.spec.name.as_str() < name)];
         let changes = Vec::from_iter(arrays.iter().map(|it| (it.id, change_of(&it.spec.name))));
         let mut specs = Vec::from_iter(arrays.iter().map(|it| it.spec.clone()));
+        let external =
+            Vec::from_iter((0..arrays.len()).filter(|&at| arrays[at].external_bytes > 0));
         let layout = match group {
-            Some(group) => classic::layout(group, &specs)?,
+            Some(group) => classic::layout(group, &specs, &external)?,
             None => npy::layout(&specs[0]),
         };
         specs.iter_mut().for_each(|spec| spec.attrs = String::new());

@@ -21,7 +21,7 @@ use super::inodes::{Inode, Inodes};
 use super::lingering::LINGER;
 use super::names::{Form, Names};
 use super::read_ahead::ReadAhead;
-use super::whole_reads::{WholeReads, is_awaited};
+use super::whole_reads::{WholeReads, is_awaited, is_probe};
 
 /// An inode never changes. A name is looked up afresh each time, so that it has every commit so far.
 const ATTRIBUTES_LAST: Duration = Duration::from_secs(24 * 3600);
@@ -190,10 +190,11 @@ impl fuser::Filesystem for Filesystem {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        let Some(Opened::File(_, file, reads)) = self.opened(handle) else {
+        let Some(Opened::File(form, file, reads)) = self.opened(handle) else {
             return reply.error(Errno::EBADF);
         };
-        let waiter = is_awaited(owner.is_some(), size).then(|| request.pid());
+        let may_fail = form == Form::Dataset && is_probe(offset, size);
+        let waiter = (is_awaited(owner.is_some(), size) && !may_fail).then(|| request.pid());
         let read = || self.read_ahead.read(&file, offset..offset + u64::from(size));
         match reads.request(waiter, &self.watch, read) {
             Ok(bytes) => reply.data(&bytes),

@@ -56,6 +56,12 @@ pub(super) fn is_awaited(has_owner: bool, bytes: u32) -> bool {
     has_owner || u64::from(bytes) <= PAGE_BYTES
 }
 
+/// Whether a read is HDF5's search for its signature, which libnetcdf lets it make in every file that it
+/// opens. Both take an error for "no HDF5 file", so a bad source at such an offset need not end the reader.
+pub(super) fn is_probe(offset: u64, bytes: u32) -> bool {
+    bytes == 8 && offset >= 512 && offset.is_power_of_two()
+}
+
 /// Signals the program of a thread that waits for an answer, and whose id is therefore still its own.
 pub(super) fn end_reader(thread: u32) {
     if let Some((reader, signal)) = fatal_signal(thread) {
