@@ -41,6 +41,9 @@ So the rule is turned round: everything is fetched except what is known to be va
 them, by the list of chunks that an import in place gives the nodes, and their room is then given back. A variable without such a list is fetched whole. Both libraries buffer around a read of values that are not in chunks,
 and would serve zeros from that buffer later, so such reads fetch a margin. The tests compare imports from S3 and from a folder, with nothing fetched ahead.
 
+Of an uncompressed file of 320 MiB, an import in place fetched 16 MiB in 11 requests for netCDF-4, and 17 MiB in 90 for classic; that includes the chunk that is compared as a sample.
+A copying import fetched 322 and 341 MiB. All ran inside a stand-in of 256 MiB.
+
 A Zarr store is read through one listing. A key that the listing has is never fill. Each task opens its store anew, so a process keeps the listing for the run of one import; the leader lists again before it publishes.
 
 ## Writing

@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import os
+import re
 import shutil
 import socket
 import ssl
@@ -25,6 +26,8 @@ from standins import wait_until
 MINIO = shutil.which("minio", path=Path(__file__).parents[2] / "target/minio/bin")
 KEY_ID, SECRET = "dummy-key-id", "dummy-secret-key"
 BUCKET = "data"
+_SWEEP = re.compile(r"prefix=[^&]*\.saltpan-[0-9a-f]{16}%2F(&|$)")
+"""Nodes look for unused stores at any time. No test sees or spoils that."""
 
 Answer = tuple[int, dict[str, str], bytes]
 
@@ -124,8 +127,11 @@ class _Relay(BaseHTTPRequestHandler):
         headers.pop("expect", None)
         body = self.rfile.read(size := int(headers.get("content-length", 0)))
         request = Request(self.command, self.path, headers, body, server.port)
-        server.requests.append(request)
-        answer = server.answer(request) if len(body) == size else None
+        if _SWEEP.search(self.path):
+            answer = request.forward()
+        else:
+            server.requests.append(request)
+            answer = server.answer(request) if len(body) == size else None
         request.body = b""
         if answer is None:
             self.close_connection = True

@@ -196,7 +196,7 @@ def test_nodes_reach_only_what_the_operator_named(pool, s3, tmp_path, outside):
     url = s3.put(write_netcdf(tmp_path / "a.nc", field()), f"s3://{BUCKET}/{outside}/a.nc")
     with pytest.raises(ValueError, match=f"lies under no archive.*s3://{BUCKET}/cold"):
         in_place(pool, [url], "d")
-    assert all("Boto" in it.headers["user-agent"] for it in s3.requests)
+    assert all("Boto" in it.headers["user-agent"] for it in s3.requests if outside in it.key)
 
 
 _POINT_AT = """

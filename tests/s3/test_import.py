@@ -1,5 +1,6 @@
 """Importing from S3 gives what importing the same files from a folder does."""
 
+import itertools
 import tempfile
 
 import h5py
@@ -12,7 +13,9 @@ import zarr
 from archives.sources import DIMS, assert_in_place, field, write_netcdf, write_steps
 from s3.server import BUCKET, Request, refusal
 from saltpan import housekeeping
+from saltpan._s3 import located
 from saltpan.transfer import _copying, import_dataset, import_files
+from saltpan.transfer._formats import Reader
 from saltpan.transfer.s3 import _netcdf, _sparse
 
 pytestmark = pytest.mark.filterwarnings("ignore:only you may read")
@@ -69,6 +72,19 @@ MODELS = {
 def test_netcdf_is_fetched_in_parts(pool, s3, prefix, tmp_path, piecemeal, model):
     format, options = MODELS[model]
     assert_as_from_a_folder(pool, s3, write_model(tmp_path / "a.nc", format, **options), prefix)
+
+
+@pytest.mark.parametrize("format", ["NETCDF4", "NETCDF3_64BIT_OFFSET"])
+def test_no_buffer_of_a_library_keeps_bytes_that_were_not_fetched(
+    s3, prefix, tmp_path, piecemeal, monkeypatch, format
+):
+    monkeypatch.setattr(_sparse, "BLOCK_BYTES", 512)
+    path = write_model(tmp_path / "a.nc", format, is_unlimited=False)
+    with Reader().open(located(s3.put(path, f"{prefix}/a.nc"))) as dataset:
+        (temp,) = (each for each in dataset.variables if each.path == "temp")
+        for step, row in itertools.product(range(LARGE[0]), (0, LARGE[1] - 1)):
+            found = temp.read((slice(step, step + 1), slice(row, row + 1), slice(0, LARGE[2])))
+            np.testing.assert_array_equal(found[0, 0], field([0, step], LARGE[1:])[row] + 0.1)
 
 
 @pytest.mark.parametrize("kind", ["virtual", "linked", "user block", "unlimited last", "short"])
