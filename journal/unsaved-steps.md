@@ -82,7 +82,7 @@ Not measured by themselves: the holds that ride on the round, and leaving memory
 | UNS6 | The same, if a rank's worker had appended, or a worker asked. | See below. |
 | UNS2 | The documents said that `--restart-every` counts committed steps. | It counts saves, as they now say. A run that never restarts still does not say so. |
 | UNS3 | Two jobs that lock rows in another order deadlock. | Open. The ranges must stay locked, and a rank that waits is inside a step, where no save can be made. The message now says why. |
-| UNS5 | Reading a series costs a call for each unsaved step. | Open. One call for each node would take out most of it. |
+| UNS5 | Reading a series costs a call for each unsaved step. | Layers are now asked for in rounds, with one call to each node. A round ends at 1 MiB for one node, since the layers under it may be hidden. |
 
 ### One rule for what the job may not read
 

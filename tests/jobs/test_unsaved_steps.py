@@ -457,8 +457,8 @@ def test_two_jobs_may_update_the_same_rows_in_another_order(stand_ins, pool):
     assert (a[:] == 2).all()
 
 
-@pytest.mark.open_bug("UNS5", raises=AssertionError)
 def test_reading_a_series_takes_no_call_for_each_unsaved_step(stand_ins, pool):
+    """UNS5."""
     code = """
         a = pool.create("a", (40, team.size), "i8")
         for step in team.steps(40, save_every=40):

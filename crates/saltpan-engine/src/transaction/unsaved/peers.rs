@@ -40,7 +40,7 @@ pub(super) enum Request {
     /// Places, renews or ends a hold. Answered by `Done`.
     Hold(HoldTerms),
     /// Answered by `Runs`, whose bytes are the body.
-    Read { layer: u64, selection: Selection, packed: Range<u64> },
+    Read { layers: Vec<u64>, selection: Selection, packed: Range<u64> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +50,8 @@ pub(super) enum Reply {
     /// Those of that step which meet the regions.
     Layers(Vec<LayerInfo>),
     Done,
-    Runs(Vec<Range<u64>>),
+    /// Those of each layer.
+    Runs(Vec<Vec<Range<u64>>>),
     /// The node does not have the interval, or not yet.
     NoInterval,
 }
@@ -251,17 +252,27 @@ impl Patch {
     }
 }
 
+/// Asks one node for some of its `layers`, which have at most so many of those bytes in all.
 pub(super) async fn read(
     peers: &Peers,
-    layer: &LayerInfo,
+    (node, layers, most_bytes): (NodeId, Vec<u64>, u64),
     (selection, packed): (&Selection, Range<u64>),
-) -> Result<Patch> {
-    let lane = if packed.end - packed.start <= SMALL_BYTES { Lane::Urgent } else { Lane::Read };
-    let request = Request::Read { layer: layer.id, selection: selection.clone(), packed };
-    let (reply, bytes) = peers.call(layer.node, lane, &request).await?;
+) -> Result<Vec<Patch>> {
+    let (lane, count) =
+        (if most_bytes <= SMALL_BYTES { Lane::Urgent } else { Lane::Read }, layers.len());
+    let request = Request::Read { layers, selection: selection.clone(), packed };
+    let (reply, mut bytes) = peers.call(node, lane, &request).await?;
     peers.node.count("unsaved_fetches", 1);
     peers.node.count("unsaved_fetched_bytes", bytes.len() as u64);
-    unpack!(reply, Reply::Runs(runs) => Patch { runs, bytes })
+    let patch = |runs: Vec<Range<u64>>| {
+        let len = runs.iter().map(|it| (it.end - it.start) as usize).sum();
+        (len <= bytes.len()).then(|| Patch { runs, bytes: bytes.split_to(len) })
+    };
+    let patches =
+        Option::<Vec<_>>::from_iter(unpack!(reply, Reply::Runs(it) => it)?.into_iter().map(patch));
+    patches
+        .filter(|it| it.len() == count)
+        .ok_or_else(|| Error::unavailable("unsaved bytes are missing"))
 }
 
 /// Answers [`Service::Unsaved`].
@@ -293,20 +304,24 @@ impl Server {
                 None => Ok(Reply::NoInterval),
             },
             Request::Hold(terms) => keep(node, uid, terms).map(|()| Reply::Done),
-            Request::Read { layer, selection, packed } => {
-                let (layer, mut runs) = (own_layer(node, uid, layer)?, Vec::<Range<u64>>::new());
-                let _room =
-                    node.serving.reserve((packed.end - packed.start).min(BLOCK_BYTES)).await;
-                let take = &mut |offset, bytes: &[u8]| {
-                    let end = offset + bytes.len() as u64;
-                    match runs.last_mut().filter(|last| last.end == offset) {
-                        Some(last) => last.end = end,
-                        None => runs.push(offset..end),
-                    }
-                    body.extend_from_slice(bytes);
-                };
-                layer.read(node, (&selection, packed), take).await?;
-                Ok(Reply::Runs(runs))
+            Request::Read { layers, selection, packed } => {
+                let most_bytes = (packed.end - packed.start).saturating_mul(layers.len() as u64);
+                let _room = node.serving.reserve(most_bytes.min(BLOCK_BYTES)).await;
+                let mut all = Vec::new();
+                for id in layers {
+                    let (layer, mut runs) = (own_layer(node, uid, id)?, Vec::<Range<u64>>::new());
+                    let take = &mut |offset, bytes: &[u8]| {
+                        let end = offset + bytes.len() as u64;
+                        match runs.last_mut().filter(|last| last.end == offset) {
+                            Some(last) => last.end = end,
+                            None => runs.push(offset..end),
+                        }
+                        body.extend_from_slice(bytes);
+                    };
+                    layer.read(node, (&selection, packed.clone()), take).await?;
+                    all.push(runs);
+                }
+                Ok(Reply::Runs(all))
             }
         }
     }

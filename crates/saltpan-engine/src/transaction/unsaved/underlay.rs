@@ -1,15 +1,18 @@
 //! What a range of an unsaved step shows where it has not written itself: the layers that meet it, the
 //! latest on top, and under them the committed bytes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use saltpan_proto::{Error, ErrorKind, ExtentId, Opened, Result, Selection, Version};
+use saltpan_proto::{
+    BLOCK_BYTES, Error, ErrorKind, ExtentId, NodeId, Opened, Result, Selection, Version,
+};
 use saltpan_runtime::Buffer;
 
 use super::layer::{Known, Layer};
@@ -19,8 +22,11 @@ use crate::shards::{Encoded, FetchError, Route, Urgency};
 use crate::transaction::write_set::Written;
 use crate::transaction::{ArrayMap, Plan, read};
 
-/// How many other nodes' layers are asked for at once. Those under them may not be needed.
-const ASKED_AT_ONCE: usize = 8;
+/// Other nodes' layers are asked for in rounds, with one call to each node. A round has only so many layers
+/// and bytes, since those under them may not be needed.
+const MOST_LAYERS_OF_ROUND: usize = 1024;
+const MOST_BYTES_OF_ROUND: u64 = 8 * BLOCK_BYTES;
+const MOST_BYTES_OF_CALL: u64 = BLOCK_BYTES;
 /// With more gaps between the layers' bytes, the committed bytes are read in one piece.
 const MOST_GAPS: usize = 4;
 
@@ -124,22 +130,29 @@ impl Underlay {
     async fn assemble(&self, packed: Range<u64>) -> Result<Bytes> {
         let wanted = (&self.base.opened.selection, packed.clone());
         let mut canvas = Canvas::new(packed.clone());
-        let ask = Vec::from_iter(self.touching(&packed).map(|(layer, _)| async {
-            let is_remote = layer.own.is_none();
-            let patch = is_remote.then(|| peers::read(&self.peers, &layer.info, wanted.clone()));
-            (layer.own.clone(), futures::future::OptionFuture::from(patch).await)
-        }));
-        let mut answers = stream::iter(ask).buffered(ASKED_AT_ONCE);
-        while !canvas.missing.is_empty()
-            && let Some((own, patch)) = answers.next().await
-        {
-            let paint = &mut |offset, bytes: &[u8]| canvas.paint(offset, bytes);
-            if let Some(layer) = own {
-                layer.read(&self.peers.node, wanted.clone(), paint).await?;
+        let touching = Vec::from_iter(self.touching(&packed));
+        let mut below = &touching[..];
+        while !canvas.missing.is_empty() && !below.is_empty() {
+            let (count, calls) = self.next_round(below, &packed);
+            let ask = |(node, (layers, bytes))| {
+                peers::read(&self.peers, (node, layers, bytes), wanted.clone())
+                    .map(move |patches| (node, patches.map(Vec::into_iter)))
+            };
+            let mut answers =
+                BTreeMap::from_iter(join_all(Vec::from_iter(calls.into_iter().map(ask))).await);
+            for (layer, _) in below.split_off(..count).unwrap_or_default() {
+                if canvas.missing.is_empty() {
+                    break;
+                }
+                let paint = &mut |offset, bytes: &[u8]| canvas.paint(offset, bytes);
+                if let Some(own) = &layer.own {
+                    own.read(&self.peers.node, wanted.clone(), paint).await?;
+                } else if let Some(patches) = answers.get_mut(&layer.info.node) {
+                    let patch = patches.as_mut().map_err(|error| error.clone())?.next();
+                    patch.into_iter().for_each(|patch| patch.each(paint));
+                }
             }
-            patch.transpose()?.into_iter().for_each(|patch| patch.each(paint));
         }
-        drop(answers);
         let gaps = Vec::from_iter(canvas.missing.iter().cloned());
         if gaps.len() > MOST_GAPS {
             // This fails if committed bytes are lost, although a layer may lie over those.
@@ -153,6 +166,31 @@ impl Underlay {
             self.paint_committed(&mut canvas, gap).await?;
         }
         Ok(canvas.bytes.freeze())
+    }
+
+    /// How many of some layers, from the top, make a round. With each node's, and the most bytes that those have.
+    fn next_round(
+        &self,
+        layers: &[&(Known, Selection)],
+        packed: &Range<u64>,
+    ) -> (usize, BTreeMap<NodeId, (Vec<u64>, u64)>) {
+        let span = self.base.opened.selection.span_of(packed.clone());
+        let (mut calls, mut round_bytes) = (BTreeMap::<_, (Vec<_>, u64)>::new(), 0);
+        for (count, (layer, selection)) in layers.iter().enumerate() {
+            let within = selection.packed_within(span.clone());
+            let bytes = (within.end - within.start).min(packed.end - packed.start);
+            let call_bytes = calls.get(&layer.info.node).map_or(0, |it| it.1 + bytes);
+            round_bytes += bytes;
+            let is_full = round_bytes > MOST_BYTES_OF_ROUND || call_bytes > MOST_BYTES_OF_CALL;
+            if count == MOST_LAYERS_OF_ROUND || count > 0 && is_full {
+                return (count, calls);
+            } else if layer.own.is_none() {
+                let (ids, sum) = calls.entry(layer.info.node).or_default();
+                ids.push(layer.info.id);
+                *sum += bytes;
+            }
+        }
+        (layers.len(), calls)
     }
 
     async fn paint_committed(&self, canvas: &mut Canvas, packed: Range<u64>) -> Result<()> {
