@@ -14,14 +14,14 @@ from typing import Any
 import xarray as xr
 from xarray.backends import AbstractDataStore, BackendEntrypoint
 from xarray.backends.store import StoreBackendEntrypoint
-from xarray.core import indexing
 
 from saltpan import _cf, _dataset, _indexing
 from saltpan.errors import NotFound
 from saltpan.pool import Pool, connect
 from saltpan.snapshot import Snapshot
 from saltpan.xarray._compat import allow_names_that_are_no_files
-from saltpan.xarray._lazy import Bounded, LazyArray
+from saltpan.xarray._layers import Bounded
+from saltpan.xarray._lazy import LazyArray
 
 allow_names_that_are_no_files()
 
@@ -158,7 +158,7 @@ def _raw_variable(variable: _dataset.Variable, dims: tuple[str, ...]) -> xr.Vari
     first = next(_indexing.slabs(variable.shape, variable.dtype.itemsize, CHUNK_BYTES), ())
     chunks = [part.stop for part in first] + list(variable.shape[len(first) :])
     encoding = {"preferred_chunks": {d: n for d, n in zip(dims, chunks, strict=True) if n}}
-    data = indexing.LazilyIndexedArray(LazyArray(variable.data))
+    data = Bounded(LazyArray(variable.data))
     raw = xr.Variable(dims, data, variable.attrs, encoding)
     if variable.dtype.kind == "b":
         raw.attrs.pop("_FillValue", None)  # Zarr format 2 has False, which is not a missing value.
@@ -205,7 +205,7 @@ def _decode(
     # It would refer to the store, and so keep the version for copies that no longer read from it.
     decoded.set_close(None)
     for variable in (each for each in decoded.variables.values() if not each._in_memory):
-        variable._data = Bounded(variable._data)  # type: ignore[assignment]
+        variable._data = Bounded.over(variable._data)  # type: ignore[assignment]
     return decoded
 
 

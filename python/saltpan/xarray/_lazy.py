@@ -1,6 +1,7 @@
 """Reading what xarray selects from an array."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Sequence
 from itertools import pairwise
@@ -11,39 +12,19 @@ from numpy.typing import NDArray
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
+from saltpan import _memory
 from saltpan.array import Array
+from saltpan.errors import RangeLost
+from saltpan.xarray._layers import check_bounds, compact
 
 _BRIDGED_GAP_BYTES = 128 << 10
 """Positions that lie closer share compressed frames, so they are read together, gap and all."""
 _BOX_BYTES = 8 << 20
+_DENSE_SHARE = 16
+"""Points that are one in so many values of their box are quicker taken out of a copy of it."""
 
 Positions = range | NDArray[np.integer[Any]]
 """Ascending, along one axis."""
-
-
-class Bounded(indexing.LazilyIndexedArray):
-    """xarray's lazy layers check no bounds, and each adds the length to a negative position."""
-
-    __slots__ = ()
-
-    def _updated_key(self, new_key: indexing.ExplicitIndexer) -> Any:
-        _check_bounds(new_key, self.shape)
-        parts = map(_plain_if_empty, new_key.tuple, self.shape)
-        key = super()._updated_key(type(new_key)(tuple(parts)))
-        return type(key)(tuple(map(_plain_if_empty, key.tuple, self.array.shape)))
-
-
-def _plain_if_empty(part: Any, length: int) -> Any:
-    """One that runs backwards from before the start would be taken for the whole axis."""
-    return slice(0) if isinstance(part, slice) and not range(length)[part] else part
-
-
-def _check_bounds(key: indexing.ExplicitIndexer, shape: Sequence[int]) -> None:
-    for part, length in zip(key.tuple, shape, strict=False):
-        if isinstance(part, int | np.ndarray) and np.size(part):
-            for end in (int(np.min(part)), int(np.max(part))):
-                if not -length <= end < length:
-                    raise IndexError(f"index {end} is out of bounds for a length of {length}")
 
 
 class LazyArray(BackendArray):
@@ -54,16 +35,50 @@ class LazyArray(BackendArray):
         self._array = array
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
-        _check_bounds(key, self.shape)
+        check_bounds(key, self.shape)
         if isinstance(key, indexing.VectorizedIndexer):
-            arrays = indexing._arrayize_vectorized_indexer(key, self.shape).tuple
-            return np.asarray(self._array.vindex[arrays], self.dtype)
+            return self._read_points(indexing._arrayize_vectorized_indexer(key, self.shape).tuple)
         support = indexing.IndexingSupport.OUTER
         return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
 
     async def async_getitem(self, key: indexing.ExplicitIndexer) -> Any:
         """For `load_async`."""
         return await asyncio.to_thread(self.__getitem__, key)
+
+    def _read_points(self, arrays: Sequence[NDArray[np.int64]]) -> Any:
+        """The result's memory is in the array's order, so a transposition costs nothing."""
+        shape = np.broadcast_shapes(*(each.shape for each in arrays))
+        if not math.prod(shape):
+            return np.empty(shape, self.dtype)
+        arrays = [compact(each) % length for each, length in zip(arrays, self.shape, strict=True)]
+        spans = [[axis for axis, n in enumerate(each.shape) if n > 1] for each in arrays]
+        spanned = [axis for each in spans for axis in each]
+        order = [*dict.fromkeys([*spanned, *range(len(shape))])]
+        arrays = [each.transpose(order) for each in arrays]
+        distinct = np.broadcast_shapes(*(each.shape for each in arrays))
+        if len(set(spanned)) == len(spanned) and all(len(each) <= 1 for each in spans):
+            values = self[indexing.OuterIndexer(tuple(map(_as_outer, arrays)))]
+        else:
+            self._pick(arrays, values := _memory.empty_copy(distinct, self.dtype))
+        values = np.asarray(values, self.dtype).reshape(distinct).transpose(np.argsort(order))
+        return values if values.shape == shape else np.broadcast_to(values, shape).copy()
+
+    def _pick(self, arrays: Sequence[NDArray[np.int64]], out: NDArray[Any]) -> None:
+        """Goes through the array once, in pieces if the points' first positions are in order."""
+        box = [range(each.min(), each.max() + 1) for each in arrays]
+        box_bytes = math.prod(map(len, box)) * out.itemsize
+        is_dense = box_bytes <= _DENSE_SHARE * out.nbytes
+        if is_dense and box_bytes <= _BOX_BYTES:
+            with contextlib.suppress(RangeLost):  # That may lie between the points.
+                values = self._array[tuple(slice(each.start, each.stop) for each in box)]
+                out[...] = values[tuple(a - b.start for a, b in zip(arrays, box, strict=True))]
+                return
+        elif (is_dense or out.nbytes > _BOX_BYTES) and (axis := _sorted_axis(arrays)) is not None:
+            for half in (slice(out.shape[axis] // 2), slice(out.shape[axis] // 2, None)):
+                part = (*[slice(None)] * axis, half)
+                self._pick([it[part] if it.shape[axis] > 1 else it for it in arrays], out[part])
+            return
+        out[...] = self._array.vindex[tuple(arrays)]
 
     def _read(self, key: tuple[Any, ...]) -> Any:
         if not any(isinstance(part, np.ndarray) for part in key):
@@ -111,3 +126,22 @@ class LazyArray(BackendArray):
                 ).size:
                     return axis, (ends + 1).tolist()
         return 0, []
+
+
+def _as_outer(positions: NDArray[np.int64]) -> Any:
+    """A slice if they are evenly spaced, and otherwise their list."""
+    positions = positions.ravel()
+    first, steps = int(positions[0]), np.unique(np.diff(positions))
+    if len(steps) > 1 or not steps.all():
+        return positions
+    step = int(steps[0]) if steps.size else 1
+    return slice(first, stop if (stop := first + step * len(positions)) >= 0 else None, step)
+
+
+def _sorted_axis(arrays: Sequence[NDArray[np.int64]]) -> int | None:
+    """The one axis of the result along which the first positions that vary rise, or else fall."""
+    first = next((each for each in arrays if each.size > 1), None)
+    if first is None or first.size not in first.shape:
+        return None
+    steps = np.diff(first.ravel())
+    return first.shape.index(first.size) if steps.min() >= 0 or steps.max() <= 0 else None
