@@ -30,6 +30,10 @@ use crate::words::count;
 const THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
 /// Each thread of OpenBLAS fills a buffer of up to 32 MiB, which cannot spill.
 const BYTES_PER_THREAD: u64 = 128 << 20;
+/// For Dask's threads, of which each holds a chunk and several temporaries of its size. Their number changes
+/// no result. Its chunks are left alone: smaller ones make it rechunk in more passes. See journal/xarray-cliffs.md.
+const DASK_VARIABLE: &str = "DASK_NUM_WORKERS";
+const BYTES_PER_DASK_THREAD: u64 = 256 << 20;
 
 pub fn down(dir: &Path) -> Result<()> {
     let mut pool = StandIns::open(dir)?;
@@ -66,12 +70,17 @@ pub fn exec(dir: &Path, id: NodeId, command: &[OsString]) -> Result<()> {
         ("SALTPAN_NODE", id.to_string().into()),
         ("SALTPAN_SOCKET", node.socket.into()),
     ];
-    // OpenBLAS starts a thread for each processor of the whole machine.
-    let threads = (node.memory.0 / BYTES_PER_THREAD).max(1) as usize;
+    // These start a thread for each processor of the whole machine.
+    let libraries: [(&[_], _); 2] = [
+        (&[THREADS_VARIABLE, "OMP_NUM_THREADS"], BYTES_PER_THREAD),
+        (&[DASK_VARIABLE], BYTES_PER_DASK_THREAD),
+    ];
     let processors = std::thread::available_parallelism().map_or(1, usize::from);
-    let is_set = |name| std::env::var_os(name).is_some();
-    if threads < processors && !is_set(THREADS_VARIABLE) && !is_set("OMP_NUM_THREADS") {
-        environment.push((THREADS_VARIABLE, threads.to_string().into()));
+    for (variables, thread_bytes) in libraries {
+        let threads = (node.memory.0 / thread_bytes).max(1) as usize;
+        if threads < processors && variables.iter().all(|name| std::env::var_os(name).is_none()) {
+            environment.push((variables[0], threads.to_string().into()));
+        }
     }
     crate::preload::exec(command, &environment)
 }
