@@ -82,7 +82,7 @@ RESTARTABLE_TEAM = "--export=ALL,SALTPAN_RESTARTABLE=1", DEPLOY / "team.sbatch"
 
 
 @contextlib.contextmanager
-def running(stand_ins: StandIns, machines: int) -> Iterator[Slurm]:
+def running(stand_ins: StandIns, machines: int, settings: str = "") -> Iterator[Slurm]:
     dir = stand_ins.dir.with_name("slurm")
     for folder in "bin", "controller":
         (dir / folder).mkdir(parents=True)
@@ -90,10 +90,11 @@ def running(stand_ins: StandIns, machines: int) -> Iterator[Slurm]:
     host = subprocess.check_output(["hostname", "-s"], text=True).strip()
     lines = [
         f"NodeName=m{k} NodeHostname={host} NodeAddr=127.0.0.1 Port={7100 + k} CPUs=2"
+        + (" RealMemory=4096" if "_Memory" in settings else "")
         for k in range(machines)
     ]
     (dir / "slurm.conf").write_text(
-        "\n".join(lines) + CONFIGURATION.format(dir=dir, host=host, user=SLURM_USER)
+        "\n".join(lines) + CONFIGURATION.format(dir=dir, host=host, user=SLURM_USER) + settings
     )
     for path, text in [
         (dir / "bin/saltpan", WRAPPER.format(pool=stand_ins.dir, command=COMMAND)),
