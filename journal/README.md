@@ -64,6 +64,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
 | [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |
 | [unsaved-steps](unsaved-steps.md) | Where do steps live that are not saved, and how do their ranks take turns with no log entry? |
+| [thin-selections](thin-selections.md) | Why did a point's series move 100 MB, and who decodes its frames now? |
+| [xarray-cliffs](xarray-cliffs.md) | Why did flox never finish, and Dask spill many times its variable? |
 | [teams](teams.md) | How do a job's ranks meet, and how does the job outlive its nodes with the same answer? |
 | [teams-through-faults](teams-through-faults.md) | How does a team outlive a restart of its node, and what do a round and a crash cost it? |
 | [overtaken-reads](overtaken-reads.md) | What does a restarted job get when it reads, outside its steps, what they have changed? |

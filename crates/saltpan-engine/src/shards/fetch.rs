@@ -116,14 +116,20 @@ async fn read_frames(reader: &Reader<'_>, bytes: &Range<u64>) -> Result<Encoded,
         reader.read(bytes.clone()).await?.into_iter().for_each(|part| encoded.push_verbatim(part));
         return Ok(encoded);
     }
+    let index = frame_index(reader).await?;
+    Ok(index.frames(bytes, reader.read(index.stored(bytes)).await?))
+}
+
+/// That of a compressed extent.
+pub(super) async fn frame_index(reader: &Reader<'_>) -> Result<FrameIndex, Failure> {
+    let extent = reader.extent;
     let read_index = async {
         reader.node.count("frame_indexes_fetched", 1);
         let reader = Reader { route: &reader.route.for_index(), ..*reader };
         let stored = reader.read(FrameIndex::place_in(extent)).await?.concat();
         FrameIndex::parse(extent, &stored).ok_or(Failure::Absent)
     };
-    let index = reader.node.frame_indexes.get(extent.id, read_index).await?;
-    Ok(index.frames(bytes, reader.read(index.stored(bytes)).await?))
+    reader.node.frame_indexes.get(extent.id, read_index).await
 }
 
 /// Decides whether a read that failed is worth another attempt.

@@ -86,6 +86,12 @@ impl FrameIndex {
         encoded
     }
 
+    /// What a frame decodes to, unless it is stored verbatim.
+    pub fn len_if_compressed(&self, frame: u64) -> Option<u32> {
+        let (stored, len) = (self.stored_frame(frame), self.frame_len(frame));
+        (stored.end - stored.start != len).then_some(len as u32)
+    }
+
     fn wanted(&self, frame: u64, bytes: &Range<u64>) -> Wanted {
         let (start, frame_len) = (frame * FRAME_BYTES, self.frame_len(frame));
         let (from, to) = (bytes.start.saturating_sub(start), (bytes.end - start).min(frame_len));

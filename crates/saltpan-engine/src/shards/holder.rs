@@ -18,7 +18,7 @@ use super::inbox::Offered;
 use super::peer::{self, Failure, PART_BYTES, Reply, Request, SMALL_BYTES, ShardPart};
 use super::referrals::Sharing;
 use super::remake::remake;
-use super::{ShardUse, admit, check_room};
+use super::{ShardUse, admit, check_room, picking};
 use crate::budget::Reservation;
 use crate::membership::dial_back;
 use crate::node::Node;
@@ -65,6 +65,9 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             Some(source) => Reply::Referred(source),
             None => return read(node, parts).await,
         },
+        Request::Pick(picks) => {
+            return Ok(Message::with_body(&Reply::Picked, picking::answer(node, picks).await?));
+        }
         Request::Discard { key } => {
             node.delete_shard(key);
             Reply::Discarded

@@ -22,6 +22,7 @@ mod landing;
 pub(crate) mod location;
 pub(crate) mod partial_puts;
 pub(crate) mod peer;
+pub(crate) mod picking;
 mod piecewise;
 mod placed;
 pub(crate) mod placement;

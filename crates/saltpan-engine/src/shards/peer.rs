@@ -15,6 +15,7 @@ use saltpan_runtime::{Destination, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::picking::Pick;
 use super::referrals::Sharing;
 pub(crate) use crate::calls::SMALL_BYTES;
 use crate::membership::Issued;
@@ -75,6 +76,8 @@ pub(super) enum Request {
     Forward(Forward),
     /// From a writer that has lost a holder. Answered by `Remade` or `Failed`.
     Remake(Remake),
+    /// Answered by `Picked` or `Failed`.
+    Pick(Vec<Pick>),
 }
 
 impl Request {
@@ -111,6 +114,8 @@ pub(super) enum Reply {
     Dialled(Dialled),
     /// How each target answered its put.
     Remade(Vec<Result<Incarnation, Failure>>),
+    /// The body has the bytes of all picks, end to end.
+    Picked,
 }
 
 /// Asks a node to put its shard of this name and length on another, under `key`.
@@ -371,6 +376,15 @@ pub(super) async fn read_many(
         Ok((Reply::Referred(source), _)) if sharing.is_some() => ReadReply::Referred(source),
         Ok(_) => failed(Failure::Unresponsive),
         Err(failure) => failed(failure),
+    }
+}
+
+/// Has another node pick runs out of its frames.
+pub(super) async fn pick(node: &Node, holder: NodeId, picks: Vec<Pick>) -> Result<Bytes, Failure> {
+    node.count("read_requests_sent", 1);
+    match call(node, holder, Lane::Read, &Request::Pick(picks)).await? {
+        (Reply::Picked, bytes) => Ok(bytes),
+        _ => Err(Failure::Unresponsive),
     }
 }
 

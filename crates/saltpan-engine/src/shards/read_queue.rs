@@ -39,6 +39,8 @@ pub(crate) struct Route<'a> {
 pub struct Sources {
     pub(super) remote: Vec<RemoteRead>,
     pub(super) has_cached: bool,
+    /// Other nodes have picked some out of their frames.
+    pub(super) has_picked: bool,
     /// The part of them that was taken out of blocks in memory.
     memory_share: f64,
 }
@@ -54,7 +56,7 @@ pub(super) struct RemoteRead {
 impl Sources {
     /// Whether any came from another node.
     pub fn has_remote(&self) -> bool {
-        !self.remote.is_empty()
+        !self.remote.is_empty() || self.has_picked
     }
 
     /// Whether most were taken out of blocks in memory.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::{Buf, Bytes};
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -15,9 +16,10 @@ use saltpan_runtime::Buffer;
 use super::Layer;
 use super::pacer::Pacer;
 use super::plan::{Origin, Part, Plan};
+use super::thin_reads::{Picks, Read, Reads};
 use super::tile_parts::{BRIDGED_GAP_BYTES, Crossing, Runs, TilePart, TileWindow};
 use crate::node::Node;
-use crate::shards::{Encoded, FetchError, Location, Route, fetch, fetch_into};
+use crate::shards::{Encoded, FetchError, Location, Route, fetch, fetch_into, picking};
 
 /// A plan of more parts is decoded as they come, since each may bring a frame for a few bytes.
 const MOST_UNDECODED_PARTS: usize = 8;
@@ -25,11 +27,17 @@ const MOST_FETCHES: usize = 32;
 const MOST_FETCHED_BYTES: u64 = 4 * BLOCK_BYTES;
 
 /// One fetch: some `bytes` of a part's extent, which hold its `packed` offsets.
-struct PartRead<'a> {
-    plan: &'a Plan,
-    part: &'a Part,
-    packed: Range<u64>,
-    bytes: Range<u64>,
+pub(super) struct PartRead<'a> {
+    pub plan: &'a Plan,
+    pub part: &'a Part,
+    pub packed: Range<u64>,
+    pub bytes: Range<u64>,
+}
+
+/// How one of a plan's [`Reads`] has ended.
+enum Arrival<'a> {
+    Fetched(PartRead<'a>, Result<Encoded, FetchError>),
+    Picked(Vec<(&'a Part, Range<u64>)>, Option<Bytes>),
 }
 
 pub(super) fn is_scattered(plan: &Plan) -> bool {
@@ -161,23 +169,48 @@ async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'
     out[filled..].fill(0);
     plan.paint_unwritten(out);
 
-    let (mut untried, mut pacer) = (part_windows(plan), Pacer::default());
-    let (mut fetches, mut fetching_bytes) = (FuturesUnordered::new(), 0);
+    let (mut untried, mut pacer) = (Reads::of(node, plan, route).await, Pacer::default());
+    let (mut reads, mut fetching_bytes) = (FuturesUnordered::new(), 0);
+    let place = |packed: &Range<u64>| {
+        (packed.start - plan.packed.start) as usize..(packed.end - plan.packed.start) as usize
+    };
     loop {
-        while fetches.len() < MOST_FETCHES
+        while reads.len() < MOST_FETCHES
             && fetching_bytes < MOST_FETCHED_BYTES
-            && let Some(window) = untried.next()
+            && let Some(read) = untried.next()
         {
-            fetching_bytes += window.bytes.end - window.bytes.start;
-            fetches.push(async move { (fetch_window(node, &window, route).await, window) });
+            let held_bytes = read.held_bytes(node.config.node);
+            fetching_bytes += held_bytes;
+            reads.push(arrival(node, read, route).map(move |it| (it, held_bytes)));
         }
-        let Some((fetched, window)) = fetches.next().await else { return Ok(()) };
-        fetching_bytes -= window.bytes.end - window.bytes.start;
-        let place = (window.packed.start - plan.packed.start) as usize
-            ..(window.packed.end - plan.packed.start) as usize;
-        let copied = fetched.and_then(|fetched| scatter(plan, &window, fetched, &mut out[place]));
-        copied.map_err(|error| explain(plan, &window, error))?;
-        pacer.count_frames((window.bytes.end - window.bytes.start).div_ceil(FRAME_BYTES)).await;
+        let Some((arrival, held_bytes)) = reads.next().await else { return Ok(()) };
+        fetching_bytes -= held_bytes;
+        match arrival {
+            Arrival::Fetched(window, fetched) => {
+                let out = &mut out[place(&window.packed)];
+                let copied = fetched.and_then(|fetched| scatter(plan, &window, fetched, out));
+                copied.map_err(|error| explain(plan, &window, error))?;
+                pacer.count_frames(held_bytes.div_ceil(FRAME_BYTES)).await;
+            }
+            Arrival::Picked(places, None) => untried.fetch_instead(places),
+            Arrival::Picked(places, Some(mut picked)) => {
+                places.iter().for_each(|(_, packed)| picked.copy_to_slice(&mut out[place(packed)]));
+                pacer.count_frames(places.len() as u64).await;
+            }
+        }
+    }
+}
+
+async fn arrival<'a>(node: &Arc<Node>, read: Read<'a>, route: &Route<'_>) -> Arrival<'a> {
+    match read {
+        Read::Fetch(window) => {
+            let fetched = fetch_window(node, &window, route).await;
+            Arrival::Fetched(window, fetched)
+        }
+        Read::Picks(Picks { holder, picks, places }) => {
+            let len = places.iter().map(|(_, it)| (it.end - it.start) as usize).sum();
+            Arrival::Picked(places, picking::request(node, (holder, picks), len, route).await)
+        }
     }
 }
 
@@ -250,15 +283,18 @@ fn tile_windows<'a>(
 }
 
 fn part_windows(plan: &Plan) -> impl Iterator<Item = PartRead<'_>> + Send {
-    plan.parts.iter().flat_map(|part| windows_of(plan, part))
+    plan.parts.iter().flat_map(|part| windows_within(plan, part, part.packed.clone()))
 }
 
 /// A strided part may need a fetch for each of its runs, so they are found as they are needed.
-fn windows_of<'a>(plan: &'a Plan, part: &'a Part) -> impl Iterator<Item = PartRead<'a>> {
+pub(super) fn windows_within<'a>(
+    plan: &'a Plan,
+    part: &'a Part,
+    mut rest: Range<u64>,
+) -> impl Iterator<Item = PartRead<'a>> {
     let in_extent = |bytes: Range<u64>| {
         bytes.start.wrapping_add_signed(part.shift)..bytes.end.wrapping_add_signed(part.shift)
     };
-    let mut rest = part.packed.clone();
     std::iter::from_fn(move || {
         let mut runs = plan.range.selection.runs_of(rest.clone()).map(in_extent);
         let first = runs.next()?;
