@@ -36,3 +36,16 @@ whether they reach the pool, and raises if none does.
 
 Two gaps remain. A worker that meets its first array after its node has died cannot unpickle it, unless it is a stand-in. And a
 nameless snapshot is still kept only by the process that opened it, so a computation must keep its dataset, or use a named snapshot.
+
+## An append's room
+
+An append staged its steps, so that many processes could copy and a killed one resume, and then copied them to the stored arrays in one transaction. That took their room twice, and wrote them twice.
+
+| Option | Against |
+|---|---|
+| Copy from the files inside the commit | One process, and nothing to resume. |
+| Free each staged part as it is copied | Still writes twice, and a kill in between loses the finished tasks. |
+| Share the stored bytes with the staged array, and rename that | The array gets another identity, so its open handles break, and only its owner could append. |
+| **Lend the staged array to a batch, as a delayed xarray write does** | A revision that moves bytes can change no existing entry. So an append that also replaces steps, adds a variable or widens a range still copies. |
+
+The staged array has the whole new length, with nothing in the stored rows. So its entries keep their offsets, which matters since tiles cannot be shifted. An append in place now takes the same way, and so has helpers and resumes.

@@ -127,9 +127,12 @@ class Revision:
         """Name an array's axes."""
         self.edit("SetDims", name=name, dims=dims)
 
-    def move_bytes(self, source: int, target: int) -> None:
-        """Replace an array's first rows with a hidden one's. Its batch must have locked them."""
-        self._add("moved_bytes", {"source": source, "target": target})
+    def move_bytes(self, source: int, target: int, appended_at: int | None = None) -> None:
+        """Replace an array's first rows with a hidden one's. Its batch must have locked them.
+
+        With `appended_at`, the array's length, it gets the hidden one's further rows instead.
+        """
+        self._add("moved_bytes", {"source": source, "target": target, "appended_at": appended_at})
 
     def leave_receipt(self, name: str, **attrs: object) -> None:
         """Make an empty array, so that a repeat can tell, and cannot commit."""

@@ -18,7 +18,7 @@ DIES_IN_ITS_SECOND_TASK = """
 """
 
 
-@pytest.fixture(params=[False], ids=["new"])
+@pytest.fixture(params=[False, True], ids=["new", "append"])
 def killed(request, stand_ins, pool, folder):
     """The files of three tasks, of which one is done; all the values; and whether it appends."""
     append = request.param

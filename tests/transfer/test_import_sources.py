@@ -130,8 +130,8 @@ def test_an_import_that_cannot_fit_says_so_before_it_writes(start_pool, tmp_path
         import_files(pool, smooth + rough, "run", along="t", by="order")
     assert stand_ins.total("flash_used_bytes") < MIB
     import_files(pool, smooth, "run", along="t", by="order")
-    stand_ins.command("quota", pool.open("run/v").owner, "200MiB")
-    with pytest.raises(saltpan.NoSpace, match=r"160 MiB, since an append .* 120 MiB is left"):
+    stand_ins.command("quota", pool.open("run/v").owner, "150MiB")
+    with pytest.raises(saltpan.NoSpace, match=r"80 MiB.* 70 MiB is left"):
         import_files(pool, smooth, "run", along="t", append=True, by="order", start=80)
     import_dataset(pool, *file("zeros", np.zeros(128 * MIB, "u1")), "free")
     assert (len(pool.open("run/v")), pool.list(STAGING_PREFIX)) == (80, [])

@@ -64,6 +64,17 @@ pub(crate) struct Staging {
     pub written_bytes: u64,
 }
 
+impl Staging {
+    /// How many rows it adds to a target that has `rows`, if its own array has `own_rows`.
+    pub fn appended_rows(&self, own_rows: u64, rows: u64) -> u64 {
+        match (self.appends, self.is_lent) {
+            (false, _) => 0,
+            (true, false) => own_rows,
+            (true, true) => own_rows.saturating_sub(rows),
+        }
+    }
+}
+
 /// The bytes that a staging array has, as few tiles.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Outline {

@@ -35,6 +35,10 @@ pub struct MovedBytes {
     pub source: ArrayId,
     /// It keeps its identity, its old versions and its further rows.
     pub target: ArrayId,
+    /// Makes it an append, which needs no lock. The target must have exactly so many rows, and the
+    /// source nothing in them. The target gets the source's further rows.
+    #[serde(default)]
+    pub appended_at: Option<u64>,
 }
 
 /// An array or a group as it was seen. Each version that is given is the latest at which that part

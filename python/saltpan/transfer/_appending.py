@@ -56,9 +56,10 @@ class Append:
     """The changes that the variables of `layout` make to a stored dataset.
 
     They are staged at their whole lengths, with only the files' values. New variables are then
-    moved in. Stored ones get a copy of their new steps, since only one transaction's rows stay
-    whole. But an array can only grow in place along its first axis, and in the coding that it has.
-    Otherwise the stored values are copied to the staged array, which replaces it.
+    moved in. Stored ones take over the staged steps' bytes, or get a copy of them if the commit
+    changes anything else. But an array can only grow in place along its first axis, and in the
+    coding that it has. Otherwise the stored values are copied to the staged array, which replaces
+    it.
 
     Attributes:
         start: The files' first step.
@@ -105,8 +106,18 @@ class Append:
             )
 
     @property
+    def _is_moved(self) -> bool:
+        """Whether no byte is copied. A commit that moves bytes can change no existing entry."""
+        if self._is_rewritten or self._overwritten or self._widened or self._new:
+            return False
+        pairs = [(self._olds[each.path], each) for each in self._changed]
+        return all(new.nbytes > old.nbytes and _bytes_alike(old, new) for old, new in pairs)
+
+    @property
     def copied_bytes(self) -> int:
         """What the commit writes, beside what is staged."""
+        if self._is_moved:
+            return 0
         if self._is_rewritten:
             return sum(self._olds[each.path].nbytes for each in self._changed)
         copied = (each for each in self._changed if each.path not in self._in_place)
@@ -116,11 +127,15 @@ class Append:
     def why_copied(self) -> str:
         """Explains `copied_bytes`, for a message."""
         return (
-            "the dataset is rewritten" if self._is_rewritten else "an append stages its steps first"
+            "the dataset is rewritten"
+            if self._is_rewritten
+            else "this append changes more than the length, and so copies its staged steps"
         )
 
     def leave_in_place(self, paths: Collection[str]) -> set[str]:
-        """Those of these variables that are stored already. Their new steps stay in the files."""
+        """Those of these variables whose new steps the commit itself must point at the files."""
+        if self._is_moved:
+            return set()
         self._in_place = {each.path for each in self._changed if each.path in paths}
         if self._in_place and self._is_rewritten:
             raise ValueError(
@@ -150,11 +165,12 @@ class Append:
         """Commit it. `arrays` are the staged ones, by path. `index` writes what stays in files."""
         for each in (it.data for it in (*self._compared, *self._widened)):
             stage.revision.expect(each._id, each.name, bytes=each.version)
-        changing = (
-            self._replacing(stage, name, arrays, convert)
-            if self._is_rewritten
-            else self._writing_in_place(stage, arrays, index)
-        )
+        if self._is_rewritten:
+            changing = self._replacing(stage, name, arrays, convert)
+        elif self._is_moved:
+            changing = self._moving(stage, arrays)
+        else:
+            changing = self._writing_in_place(stage, arrays, index)
         with changing, _locks.publish_lock(stage.pool, name, stage.revision):
             # The commit holds only if the dimensions are as the files were checked against.
             sizes: dict[str, int | None] = {}
@@ -193,6 +209,14 @@ class Append:
             spans = zip(arrangement.whole_box(path, box), self._olds[path].shape, strict=True)
             if min(shape_of(old := tuple((a, min(b, n)) for (a, b), n in spans)), default=1) > 0:
                 yield old
+
+    def _moving(
+        self, stage: Stage, arrays: Mapping[str, Array]
+    ) -> contextlib.AbstractContextManager[None]:
+        for each in self._changed:
+            old = self._olds[each.path]
+            stage.revision.move_bytes(arrays[each.path]._id, old.data._id, old.shape[0])
+        return stage.revision.carried_by(stage.pool.batch())
 
     @contextlib.contextmanager
     def _writing_in_place(
@@ -242,6 +266,12 @@ class Append:
             return values
 
         return stage.copying_in([(each.data, arrays[each.path]) for each in self._changed], recode)
+
+
+def _bytes_alike(old: Variable, new: Variable) -> bool:
+    """Whether equal bytes, and unwritten ones, mean the same in both."""
+    fills = (_encoding.encode_fill(it.fill_value, it.attrs, it.dtype) for it in (old, new))
+    return (old.dtype, old.scratch) == (new.dtype, new.scratch) and len({*fills}) == 1
 
 
 def _slabs(box: Box, variable: Variable, most_bytes: int) -> Iterator[Box]:

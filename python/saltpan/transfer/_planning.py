@@ -75,7 +75,7 @@ def plan(
     tasks = _tasks.cut(arrangement, layout, staying)
     if not (append and (appended := append.leave_in_place(staying))):
         return Plan(layout, tasks, append)
-    # Staged bytes reach a stored array only as a copy, so the append's own commit indexes these.
+    # Here staged bytes would reach a stored array as a copy, so the append's commit indexes these.
     early = [replace(it, writes=[w for w in it.writes if w.path not in appended]) for it in tasks]
     late = [replace(it, writes=[w for w in it.writes if w.path in appended]) for it in tasks]
     return Plan(layout, early, append, late)

@@ -6,6 +6,8 @@
 //!
 //! It differs from a staging array in one way: its holes replace what the target has there too. So its
 //! outline is its whole length, whatever it has stored.
+//!
+//! One that is appended has the target's rows too, unwritten. So its entries keep their offsets.
 
 use std::collections::BTreeSet;
 
@@ -49,26 +51,22 @@ impl Directory {
                 return Ok(Some(Attempt::Busy));
             } else if source.has_overlay() {
                 return Ok(Some(self.merge_to_stage(id, moved.source)));
+            } else if moved.appended_at.is_some() && target.has_overlay() {
+                return Ok(Some(self.merge_to_stage(id, moved.target)));
             }
-            let cutter = whole(source);
-            let replaced_bytes = if source.spec.bytes() == target.spec.bytes() && !target.is_shared
-            {
+            let (cutter, appends) = (whole(source), moved.appended_at.is_some());
+            let replaced_bytes = if appends {
+                0
+            } else if source.spec.bytes() == target.spec.bytes() && !target.is_shared {
                 target.charged_bytes()
             } else {
                 // Too many entries to count must not refuse it. The target's owner then needs more room.
                 self.shares().freed_under(target, &cutter, &counting)
             };
             let growth_bytes = i128::from(source.charged_bytes()) - i128::from(replaced_bytes);
-            let MovedBytes { source: id, target } = moved;
+            let MovedBytes { source: id, target, .. } = moved;
             lent.push((
-                Staging {
-                    id,
-                    target,
-                    appends: false,
-                    growth_bytes,
-                    is_lent: true,
-                    written_bytes: 0,
-                },
+                Staging { id, target, appends, growth_bytes, is_lent: true, written_bytes: 0 },
                 cutter,
             ));
             entries += source.map.live.entries() as u64;
@@ -84,7 +82,9 @@ impl Directory {
                 it.target == staging.target && outline.cutters == cutters
             };
             let split = earlier.next().filter(is_same).map_or(0, |(_, outline)| outline.split);
-            batch.outlines.insert(staging.id, Outline { cutters, split });
+            if !staging.appends {
+                batch.outlines.insert(staging.id, Outline { cutters, split });
+            }
             batch.staging.push(staging);
         }
         Ok(None)
@@ -116,13 +116,16 @@ impl Directory {
         } else if !source.is_laid_out_like(target) || source.spec.bytes() == 0 {
             let problem = format!("array {name:?} is empty, or not laid out like its target");
             return Err(Error::bad_value(problem));
-        } else if source.spec.bytes() > target.spec.bytes() {
+        } else if moved.appended_at.is_none() && source.spec.bytes() > target.spec.bytes() {
             return Err(Error::refused(format!(
                 "{:?} is shorter than the bytes that are meant for it, so nothing was changed",
                 self.arrays.name(target.id)
             )));
         }
         self.check_not_overdrawn(source).and(self.check_not_overdrawn(target))?;
+        if let Some(rows) = moved.appended_at {
+            return self.check_follows(source, target, rows, budget).map(|()| (source, target));
+        }
         self.shares().check_may_overwrite(user, target)?;
 
         let rows = source.spec.shape.first().map(|&rows| Axis::range(0, rows as i64));
@@ -138,6 +141,30 @@ impl Directory {
         Ok((source, target))
     }
 
+    /// Checks that all of a source's entries lie beyond the end of its target, which has so many rows.
+    fn check_follows(
+        &self,
+        source: &Array,
+        target: &Array,
+        rows: u64,
+        budget: &StepBudget,
+    ) -> Result<()> {
+        let name = || self.arrays.name(target.id);
+        if target.spec.shape.first() != Some(&rows) {
+            return Err(Error::refused(format!(
+                "{:?} no longer has {rows} rows, so nothing was appended",
+                name()
+            )));
+        }
+        let has_earlier = rows > 0 && source.map.live.under(&whole(target), budget).bytes > 0;
+        budget.check()?;
+        if source.spec.rows() <= rows || has_earlier {
+            let problem = format!("what is appended to {:?} must lie beyond its end", name());
+            return Err(Error::bad_value(problem));
+        }
+        Ok(())
+    }
+
     /// A series lists the arrays that it has been in. Bytes can be moved any number of times, so this
     /// keeps that list short.
     pub(crate) fn forget_gone_uses(&mut self, from: Staging, moved: impl Iterator<Item = Source>) {
@@ -146,10 +173,12 @@ impl Directory {
         }
     }
 
-    /// Deletes a lent array that has been emptied into its target, in the entry that commits.
-    pub(crate) fn finish_move(&mut self, source: ArrayId, target: ArrayId) {
+    /// Deletes a lent array that has been emptied into its target, in the entry that commits. It has
+    /// given the rows from `first_row` on.
+    pub(crate) fn finish_move(&mut self, source: ArrayId, target: ArrayId, first_row: u64) {
         let Some(array) = self.arrays.get(source) else { return };
-        let (bytes, version) = (0..array.spec.bytes(), self.version);
+        let (bytes, version) =
+            (first_row * array.spec.row_bytes()..array.spec.bytes(), self.version);
         self.arrays.update(target, |array| array.map.note_holes_written(bytes, version));
         self.arrays.update(source, |array| array.reveal_changes(version));
         self.remove(source);

@@ -141,7 +141,10 @@ impl Directory {
             self.arrays.check_may_write(target, &batch.user)?;
             let staged = self.arrays.existing(staging.id)?;
             if staging.appends {
-                self.arrays.check_append(target, staged.spec.rows())?;
+                self.arrays.check_append(
+                    target,
+                    staging.appended_rows(staged.spec.rows(), target.spec.rows()),
+                )?;
             }
             // An end call cannot wait for holders that are still expected.
             if self.has_lost_bytes(staged, budget).or_else(|_| budget.check().map(|()| true))? {
@@ -192,6 +195,9 @@ impl Directory {
             let Some(staged) = self.arrays.get(it.id) else { continue };
             let is_whole = it.appends || it.is_lent;
             it.written_bytes = if is_whole { staged.spec.bytes() } else { staged.stored_bytes() };
+            if it.appends && it.is_lent {
+                it.written_bytes -= self.arrays.get(it.target).map_or(0, |it| it.spec.bytes());
+            }
         }
         if has_edits {
             self.publish(txn, &StepBudget::unlimited());
@@ -380,7 +386,7 @@ impl Directory {
         else {
             return true;
         };
-        let shift = if staging.appends { to.spec.bytes() } else { 0 };
+        let shift = if staging.appends && !staging.is_lent { to.spec.bytes() } else { 0 };
         let (mut pieces, mut is_all) = (Vec::new(), true);
         for segment in from.map.live.within(0..u64::MAX) {
             if budget.is_spent() && !pieces.is_empty() {
@@ -443,7 +449,8 @@ impl Directory {
         let rows = self.arrays.get(staging.id).map_or(0, |staged| staged.spec.rows());
         self.arrays.update(staging.target, |array| {
             first_row = staging.appends.then(|| array.spec.rows());
-            if staging.appends && rows > 0 {
+            let rows = staging.appended_rows(rows, array.spec.rows());
+            if rows > 0 {
                 array.spec.shape[0] += rows;
                 array.last_append = version;
             }
@@ -455,8 +462,9 @@ impl Directory {
         });
         if staging.appends {
             self.locks.mark_stale(staging.target);
-        } else if staging.is_lent {
-            self.finish_move(staging.id, staging.target);
+        }
+        if staging.is_lent {
+            self.finish_move(staging.id, staging.target, first_row.unwrap_or(0));
         }
         first_row
     }

@@ -48,7 +48,10 @@ fn lock_for(pool: &mut Pool, batch: TxnId, array: ArrayId, index: Index) {
 }
 
 fn moving(source: ArrayId, target: ArrayId) -> Revision {
-    Revision { moved_bytes: vec![MovedBytes { source, target }], ..Revision::default() }
+    Revision {
+        moved_bytes: vec![MovedBytes { source, target, appended_at: None }],
+        ..Revision::default()
+    }
 }
 
 fn unless_overwritten(source: ArrayId, target: ArrayId, since: Version) -> Revision {
@@ -315,10 +318,10 @@ fn more_arrays_can_move_than_a_batch_can_stage() {
             (pool.create(spec(&number.to_string(), &[1])), hidden(&mut pool, &[1]));
         pool.write(source, 0..1);
         lock_for(&mut pool, batch, target, rows(1));
-        revision.moved_bytes.push(MovedBytes { source, target });
+        revision.moved_bytes.push(MovedBytes { source, target, appended_at: None });
     }
     pool.must(publish(batch, revision.clone()));
-    for MovedBytes { source, target } in revision.moved_bytes {
+    for MovedBytes { source, target, .. } in revision.moved_bytes {
         assert!(seen(&pool, target, None)[0].is_some() && !exists(&pool, source));
     }
 }
@@ -442,7 +445,11 @@ fn a_move_that_cannot_be_right_is_turned_down() {
     assert!(is_refused(&try_to_move(&mut pool, moving(longer, target), 10)));
     assert!(is_bad(try_to_move(&mut pool, moving(source, source), 10)));
     let mut twice = moving(source, target);
-    twice.moved_bytes.push(MovedBytes { source: hidden(&mut pool, &[10]), target });
+    twice.moved_bytes.push(MovedBytes {
+        source: hidden(&mut pool, &[10]),
+        target,
+        appended_at: None,
+    });
     assert!(is_bad(try_to_move(&mut pool, twice, 10)));
     for array in [source, target] {
         let batch = batch_locking(&mut pool, target, rows(10));
@@ -485,4 +492,83 @@ fn a_delayed_writes_stage_is_kept_only_while_it_can_be_published() {
         leader.run_ms(30_000);
         assert_eq!(leader.pool.group(&stage).is_ok(), is_kept);
     }
+}
+
+fn appending(source: ArrayId, target: ArrayId, rows: u64) -> Revision {
+    let moved_bytes = vec![MovedBytes { source, target, appended_at: Some(rows) }];
+    Revision { moved_bytes, ..Revision::default() }
+}
+
+proptest! {
+    #[test]
+    fn every_version_matches_a_plain_vector_while_rows_are_appended(
+        old in prop::collection::vec(any_write(), 0..8),
+        new in prop::collection::vec(any_write(), 0..12),
+        old_rows in 0..20u64,
+        (is_crossed, is_pinned) in any::<(bool, bool)>(),
+    ) {
+        let mut pool = Pool::new(3);
+        let id = pool.create(spec("a", &[old_rows, 5, 6]));
+        let mut target = Field::new(&mut pool, (id, old_rows), is_crossed && old_rows > 0, &old);
+        let id = hidden(&mut pool, &[20, 5, 6]);
+        let new = Vec::from_iter(new.into_iter().enumerate().map(|(nth, (Index(mut axes), is_hole))| {
+            let first = old_rows as i64 + nth as i64 % (20 - old_rows as i64);
+            axes[0] = Axis::range(first, first + 7);
+            (Index(axes), is_hole)
+        }));
+        let source = Field::new(&mut pool, (id, 20), false, &new);
+        let (since, before) = (pool.version(), target.places.clone());
+        let wanted = [&before[..], &source.places[before.len()..]].concat();
+        let pins = [target.id, source.id].map(|array| Pin { array, version: since, uid: 1 });
+        let pins = if is_pinned { &pins[..] } else { &[] };
+
+        let command = publish(pool.open_batch(0), appending(source.id, target.id, old_rows));
+        while log_a_little(&mut pool, &command).unwrap() == Applied::Busy {
+            let is_shown = !exists(&pool, source.id);
+            let shown = if is_shown { &wanted } else { &before };
+            prop_assert!(seen(&pool, target.id, None) == *shown);
+            prop_assert!(is_shown || seen(&pool, source.id, None) == source.places);
+            pool.collect(pins);
+            pool.must(Command::Maintenance(Maintenance::MergeOverlay { array: target.id }));
+            pool.restore();
+        }
+
+        prop_assert!(seen(&pool, target.id, None) == wanted && !exists(&pool, source.id));
+        let query = Query::Written { user: user(1), array: target.id, index: index(old_rows..20) };
+        prop_assert_eq!(pool.directory.query(&query), Ok(Answer::Written(true)));
+        (0..3).for_each(|_| pool.collect(pins));
+        prop_assert!(!is_pinned || seen(&pool, target.id, Some(since)) == before);
+        target.places = wanted;
+        old.iter().for_each(|write| target.write(&mut pool, write));
+        prop_assert!(seen(&pool, target.id, None) == target.places);
+        pool.must(Command::Maintenance(Maintenance::MergeOverlay { array: target.id }));
+        (0..3).for_each(|_| pool.collect(&[]));
+        prop_assert_eq!(pool.status().stored_bytes, target.places.iter().flatten().count() as u64);
+        pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+        (0..3).for_each(|_| pool.collect(&[]));
+        prop_assert_eq!((pool.status().extents, pool.status().map_entries), (0, 0));
+    }
+}
+
+#[test]
+fn rows_are_appended_only_at_the_end_and_over_nothing() {
+    let mut pool = Pool::new(3);
+    let (target, source) = (pool.create(spec("a", &[10])), hidden(&mut pool, &[20]));
+    pool.write(target, 0..10);
+    pool.write(source, 10..20);
+    let (overlapping, short) = (hidden(&mut pool, &[20]), hidden(&mut pool, &[10]));
+    pool.write(overlapping, 9..20);
+    let before = [source, target].map(|it| seen(&pool, it, None));
+    let append = |pool: &mut Pool, source, rows| {
+        let batch = pool.open_batch(0);
+        pool.apply(publish(batch, appending(source, target, rows)))
+    };
+    assert!(
+        is_refused(&append(&mut pool, source, 9)) && is_refused(&append(&mut pool, source, 11))
+    );
+    assert!(append(&mut pool, overlapping, 10).is_err() && append(&mut pool, short, 10).is_err());
+    pool.collect(&[]);
+    assert_eq!([source, target].map(|it| seen(&pool, it, None)), before);
+    append(&mut pool, source, 10).unwrap();
+    assert_eq!(seen(&pool, target, None), [&before[1][..], &before[0][10..]].concat());
 }
