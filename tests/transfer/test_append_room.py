@@ -31,7 +31,7 @@ def test_an_append_that_fits_once_is_written_once(start_pool, tmp_path):
     import_files(pool, paths[1:], "run", along="t", append=True)
     assert stand_ins.total("flash_written_bytes") - written < 1.5 * written
     assert (len(before["run/v"]), pool.list(STAGING_PREFIX)) == (STEPS, [])
-    assert array.history()[0].bytes == STEPS * MIB
+    assert array.history()[0]["bytes"] == STEPS * MIB
     stand_ins.kill(1, wipe=True)
     wanted = np.concatenate([noise(number, STEPS * MIB) for number in range(2)])
     np.testing.assert_array_equal(array[...].ravel(), wanted)
