@@ -191,6 +191,16 @@ impl Directory {
         }
         overlay_cuts.iter().for_each(|cut| self.unmap_on_top(cut));
         self.batches.set_phase(txn, Phase::Publishing);
+        self.count_written_bytes(txn);
+        if has_edits {
+            self.publish(txn, &StepBudget::unlimited());
+        }
+        checked.into_iter().for_each(|checked| self.apply_revision(&user, checked));
+        Ok(Attempt::Busy)
+    }
+
+    /// For the arrays' logs, before the staging arrays are emptied.
+    fn count_written_bytes(&mut self, txn: TxnId) {
         for it in self.batches.get_mut(txn).into_iter().flat_map(|batch| &mut batch.staging) {
             let Some(staged) = self.arrays.get(it.id) else { continue };
             let is_whole = it.appends || it.is_lent;
@@ -199,11 +209,6 @@ impl Directory {
                 it.written_bytes -= self.arrays.get(it.target).map_or(0, |it| it.spec.bytes());
             }
         }
-        if has_edits {
-            self.publish(txn, &StepBudget::unlimited());
-        }
-        checked.into_iter().for_each(|checked| self.apply_revision(&user, checked));
-        Ok(Attempt::Busy)
     }
 
     /// Staged bytes count for no Unix group until now. Those of a lent array count for its own.
