@@ -35,7 +35,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [series](series.md) | How does the map of 60 TB become a thousand entries? |
 | [joint-entries](joint-entries.md) | How does a step cost the directory by nodes, and a finished field take ten bytes a tile? |
 | [one-begin-for-a-node](one-begin-for-a-node.md) | How does a node begin all its ranks' reads and updates with one question? |
-| [mailboxes](mailboxes.md) | How does a program make a million lookups a second? Also KN22. |
+| [mailboxes](mailboxes.md) | How does a program make a million lookups a second? Also why KN22 stays open. |
 | [reading-a-step-back](reading-a-step-back.md) | Where do a read-back's seconds go, with real ranks? Also the last planted bugs, and the barrier. |
 | [lattices](lattices.md) | How do a barrier's locks and commits cost the leader little, and keep it busy? Also KN24, RCD4 and LED4. |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |

@@ -34,6 +34,18 @@ and which the node seals against holes before its first look. That costs each co
 
 The slowest 1% wait for a watcher that is off its core. Fifteen of the benchmark's sixteen lookups are of unwritten bytes: they need the map, and no cache.
 
+A second session had a host that kept the machine's cores waiting about as long as they ran. Single runs of the same command:
+
+| | Lookups a second | Commits a second beside them |
+|---|--:|--:|
+| With mailboxes | 139,000 | 840 |
+| Without, but with the bytes in the answer | 90,000 | 630 |
+| With mailboxes, `--nodes 32 --clients 4` | 104,000 | 920 |
+| With mailboxes, `--stripes 100000 --set shard_size=4KiB`: 2.4 GB of written bytes, mostly not yet cached | 13,000 | 310 |
+
+So the mailbox gains far less where a watcher's core is taken away. KN22's own test, with nodes of 1 GiB, ran only in that session and failed. **KN22 therefore stays open.**
+The aim of 6,500 commits beside the lookups is missed: 16 committers that each wait 5 ms cannot make them, and more were tried only on that host. The switches are on the branch `directory-ablation-2`.
+
 ## Small calls: no gain
 
 A read's begin and end took 0.55 ms from C in the same session, and an assignment 2.0 to 2.1 ms. Nothing here touches them. Bare processes took 0.17 to 0.21 and 0.33 ms for the same messages,

@@ -4,7 +4,7 @@
 
 ## What the profile showed
 
-The read-back does not wait for the directory. All 32 cores are busy in the ranks' own nodes, which took 2.1 ms for each rank: 22 calls' worth of planning, fetching and caching for 10 KiB.
+The read-back does not wait for the directory. All 32 cores are busy in the ranks' own nodes, which took 2.1 ms for each rank: a begin of 20 ranges, and ten reads of 1 KiB.
 
 | Cause | Change |
 |---|---|
@@ -24,7 +24,21 @@ Reading ahead from the first range would save another call. It would also fetch 
 | Before | 3.0 to 3.1 | 8.5 to 9.0 | 3.0 to 3.4 |
 | All changes | 2.3 to 2.5; 3.3 in the first step | 3.3 to 3.4 | 2.0 to 2.2 |
 
-The aim of 0.5 s of the leader is still missed.
+The aim of 0.5 s of the leader is still missed. That run lacked two small changes: a lone begin waits for others after a crowd, and a tile that came from a window is not cached again.
+
+Each change was then left out in turn, with `--grid 128x128 --steps uu`; the second step's read-back. The host kept the cores waiting about as long as they ran, **unevenly from run to run**, and least in the first.
+So these overstate the gains, and show only their rough order. The full size took 5.0 to 7.7 s to read back on that host.
+
+| Left out | The clock | The nodes' processor time | The leader's |
+|---|--:|--:|--:|
+| Nothing | 0.6 | 14 | 0.20 |
+| Waiting for other begins | 1.4 | 19 | 0.25 |
+| mimalloc | 2.1 | 26 | 0.41 |
+| One call for the variables | 2.7 | 30 | 0.46 |
+| Windows | 4.8 | 76 | 0.75 |
+| All of those, and bytes in the answer | 7.6 | 109 | 1.15 |
+
+On a machine with a load of 60 to 100, 8,192 ranks on 8 nodes took the nodes 17.0 to 17.7 s before, 7.6 s with all but the one call, and 6.3 s with that. mimalloc's cost in memory was not measured.
 
 ## The leader
 
@@ -43,7 +57,7 @@ it also finds its caches cold each time that it wakes. A shorter step is the onl
 
 ## The last planted bugs
 
-| What must hold | Planted | Found by seed |
+| What must hold | Planted | Found by seed, when it was planted |
 |---|---|---|
 | Permissions are checked at the read index | `StaleRights`: a begin at a named version takes any voter that has it | 6,990,003: a guest begins after a `chmod` has returned |
 | So are leases | `NoLeaseCheck` | 6,990,011: some node knows that the lease had ended by the begin's version |
@@ -51,6 +65,11 @@ it also finds its caches cold each time that it wakes. A shorter step is the onl
 
 The first is seen as a user would see it. The other two are checks of the nodes' state, the last by a counter in the engine. A program would notice them only as `Unavailable`, and only if a collection fell into the gap;
 the checker excuses that on a node that has lost its lease.
+
+## Terabytes
+
+One machine writes 16 to 24 GB/s of stamped constants, mostly in copying them and in its calls; encoding is a ninth. So 60 TB would take it 90 minutes, and `bench/terabytes.py` now has a form for separate machines.
+On one machine all phases have run at 0.3 TB: 12.6 s to write, 14.0 to sweep, 0.8 to restart, 2.7 to repair, and 1.3 to check every stamp. A run of 2.5 TB wrote its 25,026 extents in 157 s, with 2.3 MiB of directory, and was stopped by its time limit in the sweep.
 
 ## The barrier that rewrites 60 TB: not changed
 

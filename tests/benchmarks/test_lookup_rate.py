@@ -1,7 +1,6 @@
 """A pool makes the promised lookups, and a node its share, unless they are starved of cores."""
 
 import json
-import os
 import subprocess
 import sys
 from pathlib import Path
@@ -26,7 +25,7 @@ def test_a_node_makes_its_share_of_500k_lookups_a_second(public_dir):
     assert json.loads(done.stdout.splitlines()[-1])["violations"] == {}
 
 
-@pytest.mark.skipif("SALTPAN_QUIET_MACHINE" not in os.environ, reason="KN22 needs 32 idle cores")
+@pytest.mark.open_bug("KN22", shows="rarely")
 def test_a_pool_makes_500k_lookups_a_second_beside_commits(tmp_path: Path) -> None:
     command = [COMMAND, "bench", "directory", "--nodes=16", "--memory=1GiB", "--seconds=3"]
     command += ["--commit-pause-ms=0", "--json", f"--dir={tmp_path}"]
