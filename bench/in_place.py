@@ -6,6 +6,7 @@
 Each step prints its wall time, and the processor time of all its processes, the nodes included.
 With `--ways node-lost` a node dies with its staged chunks after a third of the sweeps, and its
 ranks start again on others. With `--flash 170MiB` the field is three times the flash.
+`--ways archived` imports the field, archives it, and reads it from there.
 Every way of running k-means must end with the same centres.
 """
 
@@ -151,7 +152,7 @@ def with_dask(pool: Pool, files: Path, count: int) -> list[float]:
     options: dict[str, Any] = {"host": "127.0.0.1", "dashboard_address": None}
     with Client(n_workers=RANKS, threads_per_worker=1, **options):
         with pool.clock("dask", "open"):
-            data = xr.open_mfdataset(sorted(files.iterdir()), chunks={"time": STEPS_OF_A_FILE})
+            data = xr.open_mfdataset(sorted(files.glob("*.nc")), chunks={"time": STEPS_OF_A_FILE})
             blocks = data.temp.data.to_delayed().ravel()
 
         def sweep(centres: NDArray[np.float32]) -> Any:
@@ -187,8 +188,11 @@ def main() -> None:
                     answers.append(with_dask(pool, files, args.sweeps))
                     continue
                 with pool.clock(way, "import"):
-                    flags = ["--along", "time", *["--in-place"] * (way != "imported")]
+                    flags = ["--along", "time", *["--in-place"] * (way in ("in-place", "node-lost"))]
                     pool.run("import", files / "*.nc", way, *flags)
+                if way == "archived":
+                    with pool.clock(way, "archive"):
+                        pool.run("archive", way, "--to", "files")
                 answers.append([] if is_index else pool.kmeans(way, args.sweeps))
                 if way == "node-lost":
                     pool.run("up")
