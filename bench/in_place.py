@@ -188,7 +188,8 @@ def main() -> None:
                     answers.append(with_dask(pool, files, args.sweeps))
                     continue
                 with pool.clock(way, "import"):
-                    flags = ["--along", "time", *["--in-place"] * (way in ("in-place", "node-lost"))]
+                    is_in_place = way in ("in-place", "node-lost")
+                    flags = ["--along", "time", *["--in-place"] * is_in_place]
                     pool.run("import", files / "*.nc", way, *flags)
                 if way == "archived":
                     with pool.clock(way, "archive"):

@@ -103,7 +103,6 @@ which was not measured. Nor was a run with a node lost, or one of three times th
 and its tables 35 bytes of flash for each chunk, before their copies. The directory grows by about 2.5 KB for each task of 32 files, and by one row of a series for each 512 to 1,024 chunks.
 So 100 million chunks in 10,000 files should take under 10 MiB, and in 3 million small files 250 MiB. Both are computed.
 
-## What is not built, and how it fits
+## Later
 
-- **`saltpan archive`** is a compaction whose output is an external extent. A node pins a version, writes chunks into a store of its own, reads them back, places a table with checksums, and
-  sends the `Remap` that compaction sends, which changes only the bytes that nobody has written since. The store's life has to follow that of the series.
+[archiving.md](archiving.md) has `saltpan archive`, staging ahead, and the figures from a quiet machine.

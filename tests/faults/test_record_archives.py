@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -42,3 +43,4 @@ def test_a_planted_swap_that_undoes_writes_is_caught():
     options = "--seconds", "10", "--roles", "librarian=2", "--faults", "none"
     _, summary = _record(*options, "--command", str(_PLANTED), SALTPAN_PLANTED="SwapOverWrites")
     assert "140: archiving changed rows" in summary["violations"]
+    shutil.rmtree(summary["record"])  # The checker keeps a record that breaks a promise.
