@@ -19,4 +19,4 @@ The pager needs to know the limit:
 Views get a fifth, and at least 48 MiB. Dask starts to spill its own data at three fifths of the limit and pauses at four. The fifth was not tuned.
 
 Such a program sweeps a large cached view by windows, and its random reads are copied in pages. A site that uses both cgroups and `OverMemoryKill` is not covered.
-`tests/views/test_resident_size.py` has a real nanny. For Slurm it sets `RLIMIT_RSS` itself; no real `OverMemoryKill` was run.
+`tests/views/test_resident_size.py` has a real nanny. For Slurm it sets `RLIMIT_RSS` itself, and `tests/slurm/memory_scenarios.py` has a real `OverMemoryKill` (Slurm 22.05), with a control that is killed.

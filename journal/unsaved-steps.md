@@ -63,6 +63,9 @@ In memory, the roofline is the arithmetic (0.10 s a sweep, bound by memory's ban
 The rest of the profile is flat: faults, mapping, and the wake-ups of two calls for each block. I guess that the first two sweeps wait for fresh pages; they were not profiled.
 On stand-ins the disk still moves as many bytes as before. These runs were before the cache learnt sweeps in place, which took that case's reads from 8.7 to 5.0 GB in another test.
 
+A later profile of 30 sweeps of 2 GiB on nodes of 1 GiB, with one save, bears that out. Of all samples, the node's data threads had 24% and the pagers 14%, against about 10% for the stencil's arithmetic.
+The copy and the clearing were only 3.0% and 1.3%, and no other symbol had over 1.8%. So doing without the copy would gain little, and fewer calls for each block would gain most.
+
 Not measured by themselves: the holds that ride on the round, and leaving memory to the cache once a step is far larger than it.
 
 ## What failed, and wrong guesses
@@ -105,5 +108,7 @@ Listings such as `saltpan ls` also show the last save's shapes.
 ## Not built
 
 - **Scratch arrays outside such a loop** still go to flash at once. Their commits are in the directory, whose collection takes a second or more, so memory would hold several dead versions. Inside a loop they are like any array.
+  The place for it is the store: an unsynced put could stay in memory, under the account of `residents.rs`, and be dropped if it is collected first. But every use of the store must then see such shards, a clean stop must write them,
+  and a crash of the node's process would lose scratch bytes that now outlive it.
 - **Every node hears of every layer**, some tens of bytes each in each step. That is fine for thousands of ranges, and not for 65,536 ranks with ten variables. Sending only what differs from the last step would mend it. Nothing above 16 ranks was measured.
 - **No copy at all.** The program's pages could become the cache's, but a late store could then change a block that others have mapped.
