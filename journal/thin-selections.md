@@ -2,7 +2,7 @@
 
 ## The problem
 
-Through xarray, a section or a point's series at all depths took three to six times as long as from a netCDF file in the page cache (`bench/selections.py`: 663 MB on eight stand-ins).
+Through xarray, a section or a point's series at all depths took two to six times as long as from a netCDF file in the page cache (`bench/selections.py`: 663 MB on eight stand-ins).
 A series of 2,400 values has 9.6 kB, and each value has a frame of 64 KiB to itself. So about 108 MB were read, encrypted, sent, decrypted and decoded, the last three on one thread of the reader's node.
 
 ## Options
@@ -24,6 +24,16 @@ A request has 32 frames, so it takes a holder as long as a block's read, and the
 a frame that lies in two shards (about one in 23), a holder in doubt, any failure, and a block that the reader has in memory. So picking adds no way to fail, and none to be wrong but the holder's decoder, which is the reader's too.
 
 After that the reader's node still took twice as long as any holder: it fetched its own eighth frame by frame, and walked every run. Its own frames are now picked too, in tasks of their own, and runs go by groups.
+
+Through xarray, with the opening, as medians of five. The machine had a load of 57 before and 85 after, so compare the ratios. No quiet machine was free.
+
+| | Before, ms; the file | Ratio | Now, ms; the file | Ratio |
+|---|--:|--:|--:|--:|
+| A section along longitude, at all times | 90; 42 | 2.1 | 53; 23 | 2.3 |
+| A section along latitude, at all times | 249; 53 | 4.7 | 129; 41 | 3.1 |
+| A point's series, at all depths | 149; 23 | 6.5 | 56; 21 | 2.7 |
+
+The aim of 1 is missed. The section along longitude shows no gain in its ratio, although its processor time has halved: the file's own time varied as much.
 
 ## What is left
 

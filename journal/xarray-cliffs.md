@@ -14,7 +14,12 @@ So the kind is any lazy `transpose`, and any selection of points that leaves a d
 | Recognise a transposition when it is read | Not enough. Each further lazy layer writes the positions out, and decoding has one. |
 | **Our own lazy layer, whose positions stay broadcast** | Chosen. A read whose positions each vary along their own axis is a slice, returned transposed with no copy. Other points are read box by box in the array's order, or by `vindex` if they are sparse. |
 
-The mean then took 27 s. The wet points take 2.6 s, and spill only the answer.
+| With flox, now | s | MiB spilled | In RAM, s |
+|---|--:|--:|--:|
+| The monthly anomaly | 26.3 | 5,775 | 4.1 |
+| A monthly `resample` | 34.2 | 2,367 | 0.8 |
+| A rolling mean of five | 18.9 | 8,779 | 4.9 |
+| The wet points | 2.6 | 428 | 0.2 |
 
 What is left is flox's own temporaries, several of them of 8 bytes a value. Without flox the mean takes 2.5 s, since xarray then reads one month at a time.
 `groupby_bins("lat").mean(...)` is still stopped: flox flattens the array in Fortran order, which is a transposition of one spill into another, like `numpy.transpose` among [the ordinary programs](ordinary-programs.md).
