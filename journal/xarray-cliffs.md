@@ -21,6 +21,8 @@ So the kind is any lazy `transpose`, and any selection of points that leaves a d
 | A rolling mean of five | 18.9 | 8,779 | 4.9 |
 | The wet points | 2.6 | 428 | 0.2 |
 
+That holds for xarray 2026.9. In 2025.1.0 every indexer copies its positions, so the answers are right but the cliff stays. The release that changed this was not looked up.
+
 What is left is flox's own temporaries, several of them of 8 bytes a value. Without flox the mean takes 2.5 s, since xarray then reads one month at a time.
 `groupby_bins("lat").mean(...)` is still stopped: flox flattens the array in Fortran order, which is a transposition of one spill into another, like `numpy.transpose` among [the ordinary programs](ordinary-programs.md).
 Turning flox off for the user would change how their sums round, so it was not done.
