@@ -37,14 +37,15 @@ resolves well,** and the campaign's is one. They cost five multiplications, in a
 
 | Ratio | Differences | With filters |
 |---|--:|--:|
-| Campaign T, sweeps 1, 3, 6, 10, 15, 22, 30 | 1.54, 1.74, 1.90, 2.11, 2.33, 2.57, 2.81 | 1.54, 1.78, 2.07, 2.49, 3.03, 3.73, 4.15 |
+| Campaign T, sweeps 1, 3, 6, 10, 15, 22, 30 | 1.54, 1.74, 1.90, 2.11, 2.33, 2.57, 2.81 | 1.54, 1.74, 2.07, 2.49, 3.03, 3.73, 4.15 |
 | Campaign S, sweeps 3, 6, 10, 15, 30 | 2.54, 2.90, 3.47, 4.12, 5.96 | 2.63, 3.31, 4.43, 5.38, 7.19 |
 | Wave; stirred tracer | 1.24; 2.10 | 1.96; 2.40 |
-| With land: NEMO; ORCA2; OSTIA | 2.65; 1.92; 2.86 | 2.82; 2.00; 2.95 |
+| With land: NEMO | 2.65 | 2.82 |
+| With land: ORCA2; OSTIA | 1.92; 2.86 | The same. At the first threshold, 2.00; 2.95 |
 | The Unified Model's potential temperature | 3.08 | 3.26 |
 | Levitus T and S, the ocean atlas, COADS, navy winds, four more fields of the Unified Model | | The same: no filter is chosen, or it gains nothing |
 
-So **the campaign gains far more than real archives do**: they gain 3 to 6%, or nothing. Observed and interpolated fields are rough at the scale of their grid.
+So **the campaign gains far more than real archives do**: two gain 6%, two would gain 3 or 4%, and the rest nothing. Observed and interpolated fields are rough at the scale of their grid.
 
 The trial on NEMO showed an older fault. A frame with a few islands had no fill value among its 64 samples, so it got a recipe without a mask, and was so large that no later frame asked for another.
 More samples, taken only when the first are not convincing, took that file from **1.95 to 2.65**, before any filter.
@@ -80,11 +81,47 @@ The vector code is tested against the code in order, and a stored frame must go 
 
 ## In the campaign
 
-All 30 sweeps, in GB. Load does not change these.
+All 30 sweeps on a quiet virtual machine with 32 cores and no AVX-512, in turn. Every answer was right, and the host took 1 CPU-s from each run. All three also cleared
+slots past the cache (below), and had the first thresholds (further below), so the code that was kept may be 2 to 3% slower. **They were not run in turn with `668aae01`**, which took 46 to 55 s on other such machines.
 
-| | Written | Read by the stencil | Read by the analyses |
-|---|--:|--:|--:|
-| Differences, two runs | 62.5, 62.5 | 18.6, 17.0 | 1.0, 0.3 |
-| Filters | 51.4 | 9.3 | 0.0 |
+| | Campaign, s | Stencil; analyses | Mean of each five sweeps | GB written; read | CPU-s |
+|---|--:|--:|---|--:|--:|
+| Filters | **39.5** | 32.0; 7.3 | 2.19 1.22 0.82 0.74 0.70 0.72 | 51.4; 11.7 | 847 |
+| Differences | 47.5 | 40.1; 7.2 | 2.44 1.73 1.12 1.08 0.87 0.77 | 62.5; 20.6 | 844 |
+| Filters | **36.9** | 29.4; 7.3 | 1.56 1.28 0.94 0.74 0.69 0.68 | 51.4; 11.9 | 854 |
 
-A quarter fewer bytes reach the disk. The reads fall by more, since the cache holds a larger share, and from about sweep 15 all of the field.
+So filters by themselves give about **0.80**, all of it in the stencil and for no more processor time. The reads fall by more than the writes, since the cache holds a larger share.
+An earlier set on a machine whose host took 109 to 2,533 CPU-s from each run gave 44 to 122 s, in the order of that theft, and showed only the bytes. Its first run read 9.3 GB against 17.3.
+
+**The aim of 0.65 is missed.** The first ten sweeps take 14 to 17 s, and hardly shrink: they are mostly noise, and [wait for the disk](disk-stalls.md). At the 246 and 417 µs for each MB that it takes to write and to read when it does
+not stall, the stencil's bytes alone need 17 s. The late sweeps and k-means use 20 virtual cores of 32, and by the count of passes come close to the machine's 78 GB/s of memory traffic.
+
+### Stores past the cache: not kept
+
+That count suggested two cures. They changed from sweep to sweep in one campaign of 54. Means of six late sweeps, and medians of k-means in each of its turns:
+
+| | Stencil, s | K-means, s |
+|---|--:|--:|
+| Neither | 0.73 | 0.247, 0.257, 0.232 |
+| Decoding into one frame, which is then copied past the cache | 0.69 | 0.248, 0.234 |
+| Clearing write slots past the cache | 0.66 | 0.266, 0.232 |
+| Both | 0.65 | 0.232, 0.242 |
+| … and staging through the cache | 0.68 | 0.233, 0.250 |
+| Both, with windows of 4 MiB | 0.63 | 0.231, 0.242 |
+
+Sweeps get quicker as they go, and the first row came first in each round, so its lead over the others is too large by about 0.02. **I had expected 30% for k-means, and it gains nothing,** so memory traffic is not what binds it, and I do not know what does.
+The clearing may be worth 5% of a late sweep, or 2% of the campaign. Its cost to a lone writer is not known. The switches are in [a patch](../bench/results/past-cache-variants.patch).
+
+## What it costs elsewhere
+
+`python bench/node.py --mib 1024 --memory 4GiB --set shard_size=8MiB --phases write,cold,latency --shapes procs --width 12`, twice in turn, on a machine with AVX-512 and a load of 140 to 180. CPU-s for each GB:
+
+| | `668aae01` | With filters, at first |
+|---|--:|--:|
+| Noise: written; read cold | 2.02, 2.15; 3.24, 3.13 | 1.97, 2.01; 2.24, 2.22 |
+| Floats with 12 noisy bits: written; read cold | 1.18, 1.31; 1.61, 1.73 | **1.83, 1.95; 1.95, 1.91** |
+
+**That was a regression.** Those floats had been packed at 16 and 20 GB/s, and a filter took them at 5.6 and 4.1 to save 5%. It had to save a sixty-fourth over a Rice code and three over packing alone.
+It must now save a thirty-second and an eighth, and they get no filter. That also gives up 2% of the temperature in the first few sweeps, and the gains on ORCA2 and OSTIA. The pool was not timed again.
+The aim of half the processor time is missed in any case. Latencies on that machine are mostly waits for a core: a small commit took 4.6 to 5.5 ms in `668aae01` and 5.5 to 6.8 now, and a cold page of a view 0.7 to 0.9 against 0.9 to 1.1.
+The newer runs had the higher load, and a small commit meets no filter, so that needs a quiet machine. A range of over 1 MiB pays 0.3 ms for its fit.

@@ -34,4 +34,4 @@ The settings changed from sweep to sweep in one campaign of 96, on 32 virtual co
 | … windows of 2 MiB, decoded two ahead | 0.70 | 0.239, 0.219 |
 
 I had reckoned that three wake-ups for each fault were 40% of k-means. **A quarter of the faults gains it nothing.** The late stencil gains 5%, but with windows of 4 MiB the early sweeps read 13.7 GB
-instead of 9.3, which costs more. So the windows stay.
+instead of 9.3 to 11.7, which costs about as much. So the windows stay.

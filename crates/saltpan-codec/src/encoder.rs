@@ -164,18 +164,15 @@ impl Encoder {
         if is_due {
             self.learnt.fitted_at = self.learnt.frames;
         }
-        if new.is_some() {
-            // It competes with the best recipe for this frame, not with one from other data.
-            self.learnt.expected_bytes = 0;
-        }
         let len = self.encode_unfiltered(frame);
         let Some(recipe) = self.learnt.recipe else { return len };
         if last.is_none() && new.is_none() {
             return len;
         }
-        // A filter is a little slower than a Rice code, so it must save more to be taken up. Then it need
-        // only break even.
-        let sixty_fourths = if last.is_some() { 0 } else { 1 + 2 * usize::from(!recipe.rice) };
+        // A filter is a little slower than a Rice code, and several times slower than packing alone. It must
+        // save more to be taken up than to be kept.
+        let to_begin = if recipe.packed && !recipe.rice { 8 } else { 2 };
+        let sixty_fourths = if last.is_some() { to_begin / 4 } else { to_begin };
         let most_bytes = len.min(FRAME_BYTES) / 64 * (64 - sixty_fourths);
         let best = self.work.best_filter(frame, last.into_iter().chain(new), most_bytes);
         let is_on_trial = |it: &Fitted| it.losses < MAX_LOSSES && !is_due;

@@ -128,3 +128,14 @@ proptest! {
         Decoder::default().decode(&mut &encoded[..], &mut vec![0; len]);
     }
 }
+
+/// A filter would save a twentieth here, in three times the time.
+#[test]
+fn a_slope_with_even_noise_stays_packed() {
+    let word = |at: u32| {
+        let noise = xxh3_64(&at.to_le_bytes()) as u32 % 4096;
+        f32::from_bits(0x4120_0000 + at % 512 * 300 + at / 512 % 512 * 900 + noise)
+    };
+    let field = Vec::from_iter((0..20 * FRAME_WORDS as u32).map(word));
+    assert!(!encode(&field, 512).iter().any(is_filtered));
+}
