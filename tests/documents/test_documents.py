@@ -99,7 +99,7 @@ def test_every_command_and_option_exists(page):
     for command in commands:
         words = command.partition(" -- ")[0].split()
         verb = words[: 2 if words[0] in ("bench", "snapshot") else 1]
-        if re.match(r"doubts [a-z]", command):
+        if re.match(r"(doubts|upgrade) [a-z]", command):
             verb = words[:2]
         if re.match(r"bench site [a-z]", command):
             verb = words[:3]

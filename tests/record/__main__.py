@@ -51,7 +51,7 @@ def main():
         "--first",
         metavar="FAULT",
         help="one more fault, before the others and their time; "
-        "also batch-pause, worker-kill, old-release or rebuild",
+        "also batch-pause, worker-kill, old-release, rolling or rebuild",
     )
     option(
         "--datasets",

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import importlib.metadata
 import itertools
 import json
 import os
@@ -17,6 +18,8 @@ from .client import COMMAND
 from .log import now
 
 RESTART_WAIT_S = 60
+# There is one build of the clients, and a node whose name differs only after a `+` serves them.
+NEXT_RELEASE = f"{importlib.metadata.version('saltpan')}+next"
 
 
 def shell(script, *prefix):
@@ -38,6 +41,7 @@ class Cluster:
         self.dir, self.nodes, self.has_net = dir, list(range(args.nodes)), args.isolated
         self.processes, self.spaces, self.tables = {}, [], itertools.count()
         self.command, room = args.command or COMMAND, range(args.nodes + 2)
+        self.next_command, self.upgraded = getattr(args, "next_command", None), set()
         self.spares, self.outside = list(room[args.nodes :]), len(room)
         # A node that only runs programs. It is not among `nodes`, and is no loss when it is struck.
         self.login = [self.outside + 1] * getattr(args, "login", False)
@@ -160,7 +164,11 @@ class Cluster:
             self.log(started=n, t=now())
             spoil = [f"LD_PRELOAD={self.dir}/spoiler.so", f"SPOILER={self.dir}/run/node-{n}.knobs"]
             command = ["setpriv", "--pdeathsig=KILL", *self.enter(n), "env", *spoil]
-            command += [self.command, "node", "--config"]
+            if n in self.upgraded:
+                command += [f"SALTPAN_PLANTED_RELEASE={NEXT_RELEASE}", self.next_command]
+            else:
+                command += [self.command]
+            command += ["node", "--config"]
             with open(self.dir / "log" / f"node-{n}.log", "a") as log:
                 print(f"==== started at {now():.3f}", file=log, flush=True)
                 self.processes[n] = subprocess.Popen(
@@ -221,6 +229,13 @@ class Cluster:
             if number in (signal.SIGKILL, signal.SIGTERM):
                 self.ending.setdefault(n, now())
             self.processes[n].send_signal(number)
+
+    def stop(self, n: int) -> None:
+        """As `systemctl stop` does it."""
+        self.signal(signal.SIGTERM, n)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            self.processes[n].wait(30)
+        self.kill(n)
 
     def kill(self, *nodes):
         self.signal(signal.SIGKILL, *nodes)

@@ -17,8 +17,8 @@ from .client import COMMAND
 from .cluster import Cluster, Trouble
 from .log import Log, now
 from .node_logs import note_leases
-from .resumption import Resumption
 from .roles import OTHER_USERS, ROLES
+from .rolling import Rolling
 
 HANG_S = 150
 
@@ -166,7 +166,7 @@ def record(args, dir):
         (dir / part).mkdir()
     log = Log(dir, "faults")
     cluster, crew = Cluster(args, dir, log, args.drives, args.set), Crew(args, dir, log)
-    nemesis = Resumption(cluster, crew, log, args)
+    nemesis = Rolling(cluster, crew, log, args)
     threading.Thread(target=watch_machine, args=(dir, log), daemon=True).start()
     try:
         shutil.copytree(dir / "node-0", dir / "node-0.first")

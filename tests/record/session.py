@@ -32,6 +32,7 @@ def add_options(parser: argparse.ArgumentParser, episodes: tuple[str, ...]) -> N
     option("--set", action="append", default=[], help="of each node, such as wide_stripes=false")
     option("--layout", default="auto")
     option("--command", help="the saltpan binary that the nodes run")
+    option("--next-command", help="for `--first rolling`: the binary of `make build-planted`")
     option("--judge", metavar="DIR", help="only check a kept record")
     option("--isolated", action="store_true", help=argparse.SUPPRESS)
 

@@ -197,7 +197,7 @@ pub enum Command {
         #[arg(long, value_name = "K", value_parser = node_id, num_args = 1.., value_delimiter = ',')]
         lost: Vec<NodeId>,
     },
-    /// Convert a stopped pool of release 0.2. It may be cut off and repeated
+    /// Finalize a rolling upgrade, or convert a stopped pool from before 0.4. Either may be repeated
     Upgrade(UpgradeArgs),
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),

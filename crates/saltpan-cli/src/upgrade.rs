@@ -4,13 +4,17 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use saltpan_node::{Config, Upgrade};
+use saltpan_proto::NodeId;
 
 use crate::standin::StandIns;
 use crate::target::Target;
-use crate::words::count;
+use crate::words::{count, node_id};
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct UpgradeArgs {
+    #[command(subcommand)]
+    command: Option<UpgradeCommand>,
     /// On real machines: this stopped node's configuration. Run it on each of them
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -28,7 +32,26 @@ pub struct UpgradeArgs {
     dry_run: bool,
 }
 
+#[derive(clap::Subcommand)]
+enum UpgradeCommand {
+    /// Let a pool whose nodes all run the new release use its format. After this no node can go back
+    Finalize {
+        /// Go on although these drained nodes last ran an earlier release
+        #[arg(long, value_name = "K", value_parser = node_id, num_args = 1.., value_delimiter = ',')]
+        without: Vec<NodeId>,
+    },
+}
+
 pub fn run(target: &Target, args: &UpgradeArgs) -> Result<()> {
+    let Some(UpgradeCommand::Finalize { without }) = &args.command else {
+        return convert(target, args);
+    };
+    let format = target.connect()?.finalize(without.clone())?;
+    println!("the pool uses format {format}, the newest that its nodes know");
+    Ok(())
+}
+
+fn convert(target: &Target, args: &UpgradeArgs) -> Result<()> {
     let (nodes, _lock) = match &args.config {
         Some(path) => (vec![Config::load(path)?], Vec::new()),
         None => {

@@ -112,6 +112,8 @@ fn keep_trying(
     loop {
         let is_last = !may_wait();
         match Session::connect(socket, wait_limit.at_least(LEAST_GREETING)) {
+            // The node is back, with another release.
+            Err(error) if error.kind == crate::ErrorKind::BadValue => return Err(error),
             Err(error) if !is_last && interruptions() == interrupted => {
                 std::thread::sleep(wait_limit.next_sleep().or(Err(error))?.min(TRY_EVERY));
             }

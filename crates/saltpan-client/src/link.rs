@@ -113,7 +113,7 @@ impl Link {
 
     /// Likewise, but nothing is read from it, not even its end, before [`Self::start_serving`].
     pub(crate) fn unserved(socket: Arc<Path>, greeted: wire::Greeted) -> Result<Arc<Self>> {
-        let Reply::Welcome { pool, node, memory_bytes, allowance } = greeted.welcome else {
+        let Reply::Welcome { pool, node, memory_bytes, allowance, .. } = greeted.welcome else {
             return Err(unexpected(&greeted.welcome));
         };
         let mut descriptors = greeted.descriptors.into_iter();

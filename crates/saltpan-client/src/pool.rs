@@ -237,6 +237,12 @@ impl Pool {
         unpack!(self.call_now(Call::Resume(word))?, Reply::Resumed(resumed) => resumed)
     }
 
+    /// Lets the pool use the newest format that its nodes know, but for these drained ones, and gives
+    /// that format. For operators.
+    pub fn finalize(&self, without: Vec<NodeId>) -> Result<saltpan_proto::release::Format> {
+        unpack!(self.call_now(Call::Finalize { without })?, Reply::Finalized(it) => it)
+    }
+
     /// Records a stopped node's new address. For operators.
     pub fn move_node(&self, node: NodeId, address: &str) -> Result<()> {
         unpack!(self.call_now(Call::MoveNode { node, address: address.into() })?, Reply::Done => ())

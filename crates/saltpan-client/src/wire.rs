@@ -17,6 +17,7 @@ use saltpan_proto::codec;
 use saltpan_proto::local::{
     Call, MAX_FRAME_BYTES, PROTOCOL, Reply, SYSTEM_SOCKET, ToNode, ToProgram,
 };
+use saltpan_proto::release::Release;
 
 use crate::descriptor::PrivateFd;
 use crate::interrupt::WaitLimit;
@@ -117,7 +118,11 @@ pub(crate) struct Greeted {
 
 /// Connects and says hello.
 pub(crate) fn greet(path: &Path, wait_limit: WaitLimit) -> Result<Greeted> {
-    greet_with(path, Call::Hello { protocol: PROTOCOL }, wait_limit)
+    let greeted = greet_with(path, Call::Hello { protocol: PROTOCOL }, wait_limit)?;
+    if let Reply::Welcome { release, .. } = &greeted.welcome {
+        Release::own().check_is_nodes(release)?;
+    }
+    Ok(greeted)
 }
 
 /// Connects and makes a call whose answer brings descriptors.

@@ -36,7 +36,10 @@ impl Shared {
             return Err(Unreachable::NotSent);
         }
         let response = self.network.call(to, lane, Service::Directory, request).await?;
-        response.decode().map_err(|_| Unreachable::Lost)
+        response
+            .decode()
+            .inspect_err(|_| self.handle_unreadable(&response))
+            .or(Err(Unreachable::Lost))
     }
 
     /// Makes one call, and takes in the news that comes with its reply. A node of another history

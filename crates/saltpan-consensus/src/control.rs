@@ -11,6 +11,7 @@ use saltpan_proto::directory::{
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
+use saltpan_proto::release::{Format, PoolFormat, Release};
 use saltpan_proto::{Error, Incarnation, NodeId, PoolId, Result, Version};
 use saltpan_runtime::{Caller, Disk, Host, Lane, Message, Network, Permit, Service, Shares};
 use tokio::time::{Instant, sleep, timeout};
@@ -27,8 +28,8 @@ use crate::wire::{
     COMMAND_EXPANSION, Call, Freshness, QUERY_EXPANSION, Reply, Submission, weight_kib,
 };
 use crate::{
-    Config, DuplicateNode, Role, accept, duplicates, moves, renumbering, resume, supervisor,
-    watermark,
+    Config, DuplicateNode, Role, accept, duplicates, formats, moves, renumbering, resume,
+    supervisor, watermark,
 };
 
 /// An entry must fit in a message with room to spare, and in a voter's memory several times.
@@ -58,7 +59,7 @@ pub struct Control {
 
 impl Control {
     /// Starts the node's part in the directory. It does not wait for other nodes, and fails only if
-    /// the disk is another pool's or in a newer format.
+    /// the disk is another pool's, or in a format that this release cannot run with.
     pub async fn start(
         host: Host,
         network: Arc<dyn Network>,
@@ -66,6 +67,9 @@ impl Control {
         config: Config,
     ) -> Result<Self> {
         let (mut view, generation) = watermark::load(&*disk, config.pool).await?;
+        if !view.membership.members.is_empty() {
+            Release::own().check_fits(view.membership.format)?;
+        }
         let renumbering = renumbering::load(&*disk, config.pool).await.unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read whether the pool has been renumbered");
             None
@@ -86,9 +90,10 @@ impl Control {
         if is_renumbered {
             host.spawn(supervisor::end_renumbering(shared.clone(), disk.clone()));
         }
-        host.spawn(watermark::keep(shared.clone(), disk, generation));
+        host.spawn(watermark::keep(shared.clone(), disk.clone(), generation));
         host.spawn(discovery::run(shared.clone()));
         host.spawn(duplicates::watch(shared.clone()));
+        host.spawn(formats::keep(shared.clone(), disk));
         let submitter = Submitter::new(shared.clone());
         Ok(Self {
             shared,
@@ -327,6 +332,26 @@ impl Control {
             }
             lost.await;
         }
+    }
+
+    /// Fails if this release cannot run in a pool of this format, and then [`Self::refused`] returns.
+    pub fn check_release(&self, format: PoolFormat) -> Result<()> {
+        Release::own().check_fits(format).inspect_err(|why| self.shared.formats.refuse(why.clone()))
+    }
+
+    /// Returns once this release has turned out not to fit the pool. The caller must then exit.
+    pub async fn refused(&self) -> Error {
+        self.shared.formats.until_refused().await
+    }
+
+    /// No release that lacks this format starts on this node's flash.
+    pub fn noted_format(&self) -> Format {
+        self.shared.formats.noted()
+    }
+
+    /// Returns once that is the format which the pool is known to require.
+    pub async fn await_noted_format(&self) {
+        self.shared.formats.until_noted().await
     }
 
     /// This node's part in keeping the directory.

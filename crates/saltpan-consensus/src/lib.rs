@@ -10,6 +10,7 @@
 //! behind. That poll must hear every voter, or have the operator's `consent`, which `resume` hands
 //! out. Nor does it trust that it is the only process with its id: see `identity`, `fence`, `misplaced` and
 //! `duplicates`. Nor that whoever has the pool's key has its history: see `lineage`, `rivals` and `rebuild`.
+//! Nor that its release knows the pool's format: see `formats`.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod accept;
@@ -21,6 +22,7 @@ mod consent;
 mod control;
 mod duplicates;
 mod fence;
+mod formats;
 mod histories;
 mod identity;
 pub mod implant;
@@ -51,6 +53,7 @@ mod wire;
 pub use client::{NoAnswer, Timeout};
 pub use config::Config;
 pub use control::Control;
+pub use formats::required_format;
 pub use identity::DuplicateNode;
 pub use operator::{Inspection, Rebuilt, found, inspect, rebuild};
 pub use pool_view::Addresses;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use raft::prelude::{Entry, EntryType};
 use saltpan_directory::{Directory, Replay};
 use saltpan_proto::directory::{Command, Membership};
+use saltpan_proto::release::Release;
 use saltpan_proto::{Error, NodeId, PoolId, Result, Version, schema};
 use saltpan_runtime::Disk;
 use serde::{Deserialize, Serialize};
@@ -231,6 +232,8 @@ pub(crate) fn new_epoch(
         }
     }
     let directory = replay.finish(Version(start.index));
+    // Entries that could not be decoded have been left out.
+    Release::own().check_knows(directory.membership().format.required)?;
     start.index = directory.version().0;
     Ok((start, directory))
 }

@@ -32,6 +32,9 @@ pub(crate) struct Standing {
     pub leads: bool,
     /// The [`Branch::after_term`] of its history's last branch that is known to have left out a commit.
     pub missed_after_term: Option<u64>,
+    /// The format that its pool requires.
+    #[serde(default)]
+    pub format: saltpan_proto::release::Format,
 }
 
 impl Standing {

@@ -7,13 +7,14 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Member, Membership};
 use saltpan_proto::{NodeId, Version};
-use saltpan_runtime::{Caller, Host, Network, Shares};
+use saltpan_runtime::{Caller, Host, Message, Network, Shares};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::acceptance::Acceptance;
 use crate::consent::HeldConsent;
 use crate::fence::Fence;
+use crate::formats::Formats;
 use crate::histories::Histories;
 use crate::identity::{Claim, Process, Sender};
 use crate::inbox::Inbox;
@@ -22,7 +23,7 @@ use crate::pool_view::{Members, PoolView};
 use crate::rivals::{Ruling, Standing};
 use crate::store::HUNG_AFTER;
 use crate::voter_set::VoterSet;
-use crate::wire::{Activity, Leader, LogState};
+use crate::wire::{Activity, Leader, LogState, Preamble};
 use crate::{Config, Position};
 
 /// The memory of the calls that one caller may have under way at a voter. More are declined.
@@ -75,6 +76,7 @@ pub(crate) struct Shared {
     /// Wakes the supervisor: this node has halted, or gone over to another history.
     pub history_changed: Notify,
     pub acceptance: Mutex<Acceptance>,
+    pub formats: Formats,
     /// Locked after `view`, if both are.
     pub consent: Mutex<HeldConsent>,
     /// See [`crate::wire::Report::has_taken_part`].
@@ -121,6 +123,7 @@ impl Shared {
             histories: Mutex::new(histories),
             history_changed: Notify::new(),
             acceptance: Mutex::default(),
+            formats: Formats::default(),
             consent: Mutex::default(),
             has_taken_part: AtomicBool::new(false),
             unlogged_recovery: Mutex::default(),
@@ -251,9 +254,9 @@ impl Shared {
 
     pub fn standing(&self) -> Standing {
         let leads = self.replica.lock().role.leader;
-        let process = self.process();
+        let (process, format) = (self.process(), self.formats.required());
         let view = self.view.lock();
-        Standing { leads, process, ..self.histories.lock().standing(&self.config, &view) }
+        Standing { leads, process, format, ..self.histories.lock().standing(&self.config, &view) }
     }
 
     /// Takes in the commit that comes with a message. False if the message must be dropped.
@@ -274,7 +277,7 @@ impl Shared {
     }
 
     fn pass_gate(&self, other: &Standing, is_news: impl FnOnce(&mut PoolView) -> bool) -> bool {
-        if self.is_halted() {
+        if self.is_halted() || self.formats.is_refused() {
             return false;
         }
         let mut view = self.view.lock();
@@ -295,6 +298,17 @@ impl Shared {
         let missed_after_term = self.histories.lock().missed_after_term;
         self.learn_of_recovery(missed_after_term);
         matches!(ruling, Ruling::Accept | Ruling::Follow(_))
+            && self.formats.learn(other.format).is_ok()
+    }
+
+    /// A message that cannot be decoded may be of a later format, which its sender's standing then shows.
+    pub fn handle_unreadable(&self, message: &Message) {
+        if let Ok(Preamble { standing }) = message.decode()
+            && standing.format > self.formats.required()
+            && self.view.lock().admits(standing.node, &standing.address)
+        {
+            self.accept(&standing);
+        }
     }
 
     pub fn learn_voter_set(&self, voter_set: &VoterSet) {
@@ -311,6 +325,9 @@ impl Shared {
     }
 
     pub fn learn_members(&self, membership: &Membership, members: Members) {
+        if self.formats.learn(membership.format.required).is_err() {
+            return;
+        }
         if self.view.lock().learn_members(membership, members) {
             let view = self.view.lock();
             self.histories.lock().count_members(&view);

@@ -94,7 +94,9 @@ fn note_failed_log(shared: &Shared, last: Position) {
 
 /// Reads what an earlier run, or the operator, has left beside the log. Returns any order to rebuild.
 pub(crate) async fn read_notes(shared: &Shared, disk: &dyn Disk) -> Option<Order> {
-    if disk.list().await.is_ok_and(|files| files.iter().any(|file| file == HALTED_FILE)) {
+    let files = disk.list().await.unwrap_or_default();
+    shared.formats.start_from(&files);
+    if files.iter().any(|file| file == HALTED_FILE) {
         shared.histories.lock().halted = Some(HALTED.into());
     }
     let order = Order::load(disk, shared.config.pool).await.unwrap_or_else(|error| {

@@ -51,6 +51,12 @@ pub(crate) struct Response {
     pub reply: Reply,
 }
 
+/// What can be read of a request or a response of any later format.
+#[derive(Debug, Deserialize)]
+pub(crate) struct Preamble {
+    pub standing: Standing,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Call {
     Raft(Envelope),

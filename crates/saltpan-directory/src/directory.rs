@@ -266,6 +266,7 @@ impl Directory {
                 capacity_bytes,
                 directory_bytes,
                 programs_only,
+                release,
             } => {
                 let incarnation = Incarnation(self.version.0);
                 let is_kept_out = self.nodes.is_kept_out(node);
@@ -281,7 +282,7 @@ impl Directory {
                     capacity_bytes,
                     programs_only,
                 };
-                self.join(node, after, member, directory_bytes)
+                self.join(node, after, member, (directory_bytes, release))
             }
             Command::Rejoin { node, after, instance } => self.rejoin(node, after, instance),
             Command::Missing { node, shards } => {
@@ -331,6 +332,7 @@ impl Directory {
                 })
             }
             Command::Hold { nodes, for_s, user } => self.hold(&nodes, for_s, &user).map(done),
+            Command::Upgrade(step) => self.upgrade(&step).map(done),
             Command::Barrier => Ok(Applied::Done),
             Command::Readers { node, incarnation, sequence, attempt } => {
                 self.note_readers((node, incarnation), sequence, attempt);

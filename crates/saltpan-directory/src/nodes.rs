@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Member, Membership, NodeState, ProgramsOnly};
 use saltpan_proto::job::JobAttempt;
+use saltpan_proto::release::Release;
 use saltpan_proto::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +29,9 @@ pub(crate) struct NodeRecord {
     /// The sequence number and the attempt of its incarnation's last `Readers`.
     #[serde(default)]
     pub readers: (u64, Option<JobAttempt>),
+    /// What its last process runs or ran.
+    #[serde(default)]
+    pub release: Release,
 }
 
 /// What is kept for the programs of a node whose lease has ended in silence.
@@ -157,6 +161,7 @@ impl Nodes {
             drain_modes: self.membership.drain_modes.clone(),
             latecomers: self.membership.latecomers.clone(),
             numbering: self.membership.numbering.clone(),
+            format: self.membership.format,
         }
     }
 

@@ -12,6 +12,7 @@ use saltpan_proto::history::{History, MAX_HISTORIES};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed, check_address};
+use saltpan_proto::release::Format;
 use saltpan_proto::schedule::{ScheduleInfo, ScheduleKey};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
@@ -687,6 +688,13 @@ impl Engine {
         self.0.control.check_move(node, &address, DIRECTORY_TIMEOUT).await?;
         self.change_member(Command::Maintenance(Maintenance::Move { node, address })).await?;
         self.0.control.save_addresses(DIRECTORY_TIMEOUT).await
+    }
+
+    /// Lets the pool use the newest format that its nodes know, and gives that. See [`Upgrade`].
+    ///
+    /// [`Upgrade`]: saltpan_proto::release::Upgrade
+    pub async fn finalize(&self, user: &User, without: Vec<NodeId>) -> Result<Format> {
+        crate::upgrade::finalize(&self.0, user, without).await
     }
 
     /// These commands have no id to ask about, but can be given twice.

@@ -28,6 +28,7 @@ mod status;
 mod stranded;
 mod throughput;
 mod transaction;
+mod upgrade;
 mod waiting;
 
 pub use config::{Config, LayoutPolicy};

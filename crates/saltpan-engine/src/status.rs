@@ -12,6 +12,7 @@ use saltpan_consensus::Freshness;
 use saltpan_proto::directory::{Answer, Membership, NodeState, Query};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_FRAME_BYTES;
+use saltpan_proto::release::Release;
 use saltpan_proto::status::{NO_DRIVE, NodeReport, NodeStatus, PoolStatus, refusal_counter};
 use saltpan_proto::{NodeId, codec};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -189,6 +190,8 @@ pub(crate) fn own_report(node: &Node) -> NodeReport {
         undiallable: node.roster.undiallable(node.host.now()),
         unreachable: node.roster.links.lock().cut(),
         at_limit: node.refusals.at_limit(node.host.now()),
+        release: Release::own().clone(),
+        noted_format: node.control.noted_format(),
     }
 }
 

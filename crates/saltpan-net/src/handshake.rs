@@ -18,7 +18,8 @@ use crate::key::{PoolKey, Secret};
 use crate::sealed::Session;
 
 const PATTERN: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
-/// Names the format of everything that nodes say to each other. Ends that differ cannot connect.
+/// Ends that differ in this cannot connect, so a change would stop the whole pool. What nodes say to each
+/// other changes by the pool's format instead.
 const PROLOGUE: &[u8] = b"saltpan node protocol 11";
 const GREETING_BYTES: usize = 32 + TAG_BYTES;
 /// Pings watch over a peer. This is the kernel's watch over one connection that dies alone.

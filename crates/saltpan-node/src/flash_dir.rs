@@ -167,10 +167,19 @@ impl FlashDir {
         Ok(stat.f_bavail * stat.f_frsize)
     }
 
+    /// Fails for one that only a later release may touch.
     fn lock(path: &Path) -> Result<Self> {
         let lock = File::open(path)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { path: path.canonicalize()?, lock }),
+            Ok(()) => {
+                // Whether a folder that cannot be listed matters is for the replica to say.
+                let files =
+                    fs::read_dir(path.join(REPLICA)).into_iter().flatten().map_while(Result::ok);
+                saltpan_consensus::required_format(
+                    files.flat_map(|it| it.file_name().into_string()),
+                )?;
+                Ok(Self { path: path.canonicalize()?, lock })
+            }
             Err(TryLockError::WouldBlock) => {
                 bail!("a running node has it; stop that node, or choose another `dir`")
             }

@@ -9,14 +9,16 @@ use std::path::{Path, PathBuf};
 
 use saltpan_gateway::Parting;
 use saltpan_proto::local::PROTOCOL;
+use saltpan_proto::release::Release;
 use saltpan_proto::{PoolId, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const FILE: &str = "handover";
 
-/// A program cannot return to a node of another protocol, so such a node takes the file for damaged.
+/// A program cannot return to a node of another release, so such a node takes the file for damaged.
 fn checksum(bytes: &[u8]) -> [u8; 8] {
-    xxh3_64_with_seed(bytes, PROTOCOL.into()).to_le_bytes()
+    let seed = xxh3_64_with_seed(Release::own().without_build().as_bytes(), PROTOCOL.into());
+    xxh3_64_with_seed(bytes, seed).to_le_bytes()
 }
 
 /// Where the file may be: on the first drive, or beside the socket if that drive is full or has failed.

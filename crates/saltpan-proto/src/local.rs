@@ -363,6 +363,8 @@ pub enum Call {
     Read { range: RangeRef, packed: Range<u64>, knocks: bool },
     /// Copies all of some read-only ranges into a workspace slot, end to end. Answers `Done`.
     LoadRanges { txn: Handle, ranges: Range<u32>, slot: u32 },
+    /// Raises the pool's format, without these drained nodes. For operators. Answers `Finalized`.
+    Finalize { without: Vec<NodeId> },
 }
 
 /// When a program will read a block that it pins.
@@ -433,12 +435,13 @@ pub enum ToProgram {
 /// The answer to a [`Call`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    /// Comes with three descriptors: the cache, the workspace and the mailbox.
+    /// Comes with three descriptors: the cache, the workspace and the mailbox. A program of another `release` hangs up.
     Welcome {
         pool: PoolId,
         node: NodeId,
         memory_bytes: u64,
         allowance: u32,
+        release: String,
     },
     Done,
     Array(ArrayInfo),
@@ -515,4 +518,6 @@ pub enum Reply {
         bytes: Bytes,
         was_in_memory: bool,
     },
+    /// The pool's format now.
+    Finalized(crate::release::Format),
 }

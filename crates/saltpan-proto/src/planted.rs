@@ -1,7 +1,10 @@
-//! Bugs planted on purpose, to show that the checkers can fail.
+//! Bugs planted on purpose, to show that the checkers can fail, and a next release to upgrade to.
 //!
 //! Only tests turn the feature `planted` on. Without it [`Bug::is_planted`] is the constant `false`,
 //! and none of the wrong code is in the binary.
+
+use crate::directory::Command;
+use crate::release::PoolFormat;
 
 /// A way to break a promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +45,8 @@ pub enum Bug {
     NoLeaseCheck,
     /// A begin lets its low watermark go when it asks, and not when it has its pin.
     EarlyWatermark,
+    /// The planted release sends its new command before the upgrade is finalized.
+    NoGate,
 }
 
 #[cfg(feature = "planted")]
@@ -64,6 +69,7 @@ impl Bug {
             TrustedRecovery,
             CommitTooThin,
             SwapOverWrites,
+            NoGate,
         ]
         .into_iter()
         .find(|bug| format!("{bug:?}") == name)
@@ -86,4 +92,26 @@ impl Bug {
     pub const fn is_planted(self) -> bool {
         false
     }
+}
+
+/// The name in `$SALTPAN_PLANTED_RELEASE`, which makes this process the next release. That knows one more
+/// format, which has a new command and a new field that counts it.
+pub fn next_release() -> Option<String> {
+    cfg!(feature = "planted").then(|| std::env::var("SALTPAN_PLANTED_RELEASE").ok())?
+}
+
+/// The next release's new command, if a node is to send it, and how many there have been.
+#[cfg(feature = "planted")]
+pub fn new_command(format: PoolFormat) -> Option<(Command, u64)> {
+    use crate::release::{Gate, Upgrade};
+    let is_allowed = format.allows(Gate::Planted) || Bug::NoGate.is_planted();
+    next_release()
+        .filter(|_| is_allowed)
+        .map(|_| (Command::Upgrade(Upgrade::Planted), format.planted))
+}
+
+/// The next release's new command: none.
+#[cfg(not(feature = "planted"))]
+pub const fn new_command(_: PoolFormat) -> Option<(Command, u64)> {
+    None
 }

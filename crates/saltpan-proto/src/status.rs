@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::directory::NodeState;
 pub use crate::job::Counters;
 use crate::job::JobProcesses;
+use crate::release::{Format, Release};
 use crate::safety::Safety;
 use crate::share::{Limit, Payer};
 use crate::{NodeId, TxnId, Version};
@@ -89,6 +90,12 @@ pub struct NodeReport {
     /// Members in service that have answered none of its calls for longer than a lease.
     #[serde(default)]
     pub unreachable: Vec<NodeId>,
+    /// What it runs.
+    #[serde(default)]
+    pub release: Release,
+    /// No release that lacks this format starts on its flash.
+    #[serde(default)]
+    pub noted_format: Format,
 }
 
 /// A process that would be harmed if its node were switched off.
@@ -185,6 +192,15 @@ pub struct DirectoryStatus {
     /// The Unix groups that have a quota. This list is never cut short.
     #[serde(default)]
     pub group_quotas: BTreeMap<u32, GroupQuota>,
+    /// What nodes may store and send.
+    #[serde(default)]
+    pub format: Format,
+    /// No release that lacks this may run. It is later than `format` only during a finalization.
+    #[serde(default)]
+    pub required_format: Format,
+    /// The release with which each member last joined.
+    #[serde(default)]
+    pub releases: BTreeMap<NodeId, Release>,
 }
 
 /// A Unix group's quota, and how much of it is used.

@@ -102,6 +102,7 @@ impl Process {
             capacity_bytes,
             directory_bytes: 32 << 30,
             programs_only: false,
+            release: Default::default(),
         };
         let Applied::Joined(incarnation) = submit(&control, join, TO_START).await? else {
             bail!("node {node} could not join");

@@ -26,6 +26,7 @@ impl Report {
         self.diagnose_links();
         self.diagnose_nodes();
         self.diagnose_conversions();
+        self.diagnose_releases();
         let stores = |it: &&Node| {
             !matches!(it.state, NodeState::Draining | NodeState::Drained)
                 && it.counter("directory_only") == 0

@@ -3,6 +3,7 @@
 mod diagnosis;
 mod drains;
 mod progress;
+mod releases;
 mod report;
 mod text;
 

@@ -66,6 +66,8 @@ pub struct Node {
     /// Of a stopped stand-in, its last process.
     pub pid: Option<u32>,
     pub dir: Option<String>,
+    /// What it runs, or else what it last joined with.
+    pub release: Option<String>,
     pub voter: bool,
     pub leader: bool,
     /// Whether it keeps no shards and no vote.
@@ -137,6 +139,7 @@ impl Node {
             state,
             pid: answering.then_some(report.pid),
             dir: answering.then_some(report.dir),
+            release: answering.then_some(report.release.name),
             voter: report.voter,
             leader: report.leader,
             programs_only: programs_only == ProgramsOnly::Yes,
@@ -234,6 +237,10 @@ impl Report {
         };
         for id in directory.iter().flat_map(|it| &it.safety.voters) {
             nodes.entry(*id).and_modify(|it| it.voter |= it.late && it.state.serves());
+        }
+        for (id, it) in directory.iter().flat_map(|it| &it.releases) {
+            let known = Some(it.name.clone()).filter(|name| !name.is_empty());
+            nodes.entry(*id).and_modify(|node| node.release = node.release.take().or(known));
         }
         let gone: Vec<_> = counted.iter().filter(|id| !nodes[id].state.serves()).collect();
         let is_ahead_of_the_pool =

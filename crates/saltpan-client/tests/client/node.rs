@@ -219,7 +219,13 @@ impl Connection {
         state.connections += 1;
         state.sockets.push(socket.try_clone().unwrap());
         let (pool, node, memory_bytes) = (PoolId(1), NodeId(0), 256 << 20);
-        let reply = Ok(Reply::Welcome { pool, node, memory_bytes, allowance: 4 });
+        let reply = Ok(Reply::Welcome {
+            pool,
+            node,
+            memory_bytes,
+            allowance: 4,
+            release: env!("CARGO_PKG_VERSION").into(),
+        });
         let descriptors = [self.cache.as_fd(), self.workspace.as_fd()];
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(2))];
         let mut control = SendAncillaryBuffer::new(&mut space);

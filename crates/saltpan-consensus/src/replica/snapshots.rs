@@ -117,6 +117,7 @@ impl Snapshots {
             self.offer_used_at_tick = cx.ticks;
         }
         if writer.wants_snapshot() {
+            cx.shared.host.metrics().counter("directory_snapshots").add(1);
             writer.move_to(made);
         }
     }

@@ -2,6 +2,7 @@
 
 use saltpan_proto::directory::{Applied, Member, NodeState, ProgramsOnly};
 use saltpan_proto::planted::Bug;
+use saltpan_proto::release::Release;
 use saltpan_proto::{Error, Incarnation, NodeId, Result, TxnId};
 
 use crate::Directory;
@@ -17,8 +18,9 @@ impl Directory {
         node: NodeId,
         after: Incarnation,
         member: Member,
-        directory_bytes: u64,
+        (directory_bytes, release): (u64, Release),
     ) -> Result<Applied> {
+        self.check_release(&release)?;
         let last = self.nodes.last_incarnation(node);
         if after != last {
             let known = self.nodes.membership.members.get(&node);
@@ -45,6 +47,7 @@ impl Directory {
         } else {
             self.end_incarnation(node, last, &[]);
         }
+        self.note_release(node, release);
         let incarnation = member.incarnation;
         self.outcomes.start_incarnation(node, incarnation);
         let had_no_seat = self.membership().members.get(&node).is_none_or(Member::is_programs_only);
@@ -75,7 +78,7 @@ impl Directory {
         let state =
             if known.state == NodeState::Drained { known.state } else { NodeState::Joining };
         let member = Member { incarnation: Incarnation(self.version.0), state, ..known.clone() };
-        self.join(node, after, member, record.directory_bytes)
+        self.join(node, after, member, (record.directory_bytes, record.release.clone()))
     }
 
     /// Its lease runs out as usual: the process that has it is no longer heard.

@@ -29,4 +29,5 @@ pub(crate) mod shard_reports;
 mod snapshot_deletion;
 mod snapshots;
 pub(crate) mod staging;
+mod upgrades;
 mod validation;

@@ -59,6 +59,9 @@ impl Directory {
             users,
             safety: Safety::default(),
             forced_recoveries: self.forced_recoveries.clone(),
+            format: self.membership().format.in_use,
+            required_format: self.membership().format.required,
+            releases: self.nodes.records.iter().map(|(&id, it)| (id, it.release.clone())).collect(),
             failing_schedules: self.failing_schedules().take(MAX_LISTED).collect(),
             group_quotas: self.shares().group_quotas(),
         }

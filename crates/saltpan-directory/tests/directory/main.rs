@@ -30,5 +30,6 @@ mod shares;
 mod tasks;
 mod tiles;
 mod tree_model;
+mod upgrades;
 mod validation;
 mod waits;

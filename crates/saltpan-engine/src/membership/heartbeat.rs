@@ -9,7 +9,8 @@ use saltpan_proto::directory::{
     Answer, Applied, Command, Heartbeat, Membership, NodeState, PeerReport, Query,
     heartbeat_interval, least_heartbeat_interval,
 };
-use saltpan_proto::{Error, Incarnation, NodeId, Result};
+use saltpan_proto::release::Release;
+use saltpan_proto::{Error, Incarnation, NodeId, Result, planted};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
@@ -71,6 +72,9 @@ async fn join(node: &Node) -> Result<Incarnation> {
     let config = &node.config;
     let (after, instance) = (node.control.prepare_join().await, node.control.instance());
     let membership = node.roster.membership();
+    if !membership.members.is_empty() {
+        node.control.check_release(membership.format)?;
+    }
     let command = if membership.members.get(&config.node).is_some_and(|it| it.instance == instance)
     {
         Command::Rejoin { node: config.node, after, instance }
@@ -84,6 +88,7 @@ async fn join(node: &Node) -> Result<Incarnation> {
             capacity_bytes: node.offered_flash_bytes(),
             directory_bytes: config.directory_bytes,
             programs_only: config.programs_only,
+            release: Release::own().clone(),
         }
     };
     unpack!(node.submit(command).await?, Applied::Joined(incarnation) => incarnation)
@@ -98,6 +103,7 @@ pub(crate) async fn refresh_membership(node: &Node) -> Result<()> {
 async fn enter_service(node: &Arc<Node>, incarnation: Incarnation) {
     let audit = retry(|| maintenance::audit(node, Freshness::Newest));
     futures::join!(audit, dial_back::until_diallable(node));
+    node.control.await_noted_format().await;
     retry(|| node.submit(Command::Ready { node: node.config.node, incarnation })).await;
     retry(|| refresh_membership(node)).await;
     *node.lease.in_service_since.lock() = node.host.now();
@@ -174,6 +180,11 @@ async fn beat_until_expired(node: &Arc<Node>, incarnation: Incarnation) {
         node.lease.is_full_speed.store(reply.is_full_speed, Ordering::Relaxed);
         if node.config.avoids_slow_nodes {
             watch::handle_answer(node, &findings, reply.slow_nodes, reply.peers_to_time);
+        }
+        if let Some((command, count)) = planted::new_command(membership.format) {
+            node.host.metrics().counter("planted_commands").set(count);
+            let sender = node.clone();
+            node.host.spawn(async move { drop(sender.submit(command).await) });
         }
         maintenance::delete_in_background(node, reply.garbage);
         tasks.forget(&tasks_done);

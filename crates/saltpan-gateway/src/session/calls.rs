@@ -250,6 +250,7 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::MoveNode { node, address } => {
             engine.move_node(user, node, address).await.map(|()| Reply::Done)
         }
+        Call::Finalize { without } => engine.finalize(user, without).await.map(Reply::Finalized),
         Call::Resume(word) => engine.resume(user, word).await.map(Reply::Resumed),
         _ => Err(Error::bad_value("Hello may be said only once")),
     }

@@ -37,6 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use saltpan_proto::local::{Call, PROTOCOL, Reply, ToNode, ToProgram};
+use saltpan_proto::release::Release;
 use saltpan_proto::{Error, Result, User};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
@@ -144,6 +145,7 @@ async fn greet(
                 node: session.gateway.engine.node(),
                 memory_bytes: session.gateway.config.memory_bytes,
                 allowance: session.allowance(),
+                release: Release::own().name.clone(),
             };
             let cache = session.arena.open_read_only()?;
             let mailbox = MappedMailbox::create()?;
@@ -170,7 +172,8 @@ fn check_greeting(call: &Call) -> Result<()> {
         Call::Hello { protocol: PROTOCOL } => Ok(()),
         Call::Hello { protocol } => Err(Error::bad_value(format!(
             "the program speaks protocol {protocol} and its node {PROTOCOL}; \
-             install the version of saltpan that the node runs"
+             install saltpan {}, which the node runs",
+            Release::own().name
         ))),
         _ => Err(Error::bad_value("a connection must start with Hello")),
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DrainMode, JointCommit, JointLock, Pin};
 use crate::job::JobAttempt;
+use crate::release::{Release, Upgrade};
 use crate::{
     ArrayId, Axis, CatalogChange, Committed, Declared, Expected, Extent, Grid, Incarnation, Index,
     NodeId, Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
@@ -32,6 +33,9 @@ pub enum Command {
         /// It asks to keep no shards and no vote. See [`ProgramsOnly`](super::ProgramsOnly).
         #[serde(default)]
         programs_only: bool,
+        /// It is turned down unless it [fits](Release::check_fits) the pool's format.
+        #[serde(default)]
+        release: Release,
     },
     /// The node no longer has these shards, or they are damaged. One that an open transaction has
     /// placed can then not be committed.
@@ -109,6 +113,8 @@ pub enum Command {
     /// Until the next of these, every program that has a transaction or a view on the node belongs to this
     /// `attempt`, if any. One with a lower `sequence` than the incarnation's last is ignored.
     Readers { node: NodeId, incarnation: Incarnation, sequence: u64, attempt: Option<JobAttempt> },
+    /// Raises the pool's format.
+    Upgrade(Upgrade),
 }
 
 impl Command {

@@ -127,6 +127,9 @@ pub struct Membership {
     /// Every node needs it, to compare versions with places in the log.
     #[serde(default)]
     pub numbering: super::numbering::Numbering,
+    /// What nodes may store and send.
+    #[serde(default)]
+    pub format: crate::release::PoolFormat,
 }
 
 impl Membership {

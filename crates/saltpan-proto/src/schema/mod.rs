@@ -12,7 +12,8 @@
 //! | Retire a field | Change its type to [`Retired`], with `#[serde(default)]`. |
 //! | Retire a variant | Leave it in its place. |
 //!
-//! `schema.lock` has every tag, and a test compares it with the types.
+//! `schema.lock` has every tag, and a test compares it with the types. What the last release does not
+//! have may be stored or sent only behind a [`Gate`](crate::release::Gate).
 
 mod deserializer;
 mod serializer;

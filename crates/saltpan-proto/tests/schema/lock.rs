@@ -42,8 +42,20 @@ fn is_encoded(attrs: &[Attribute]) -> bool {
     has(attrs, "derive", "Serialize") || has(attrs, "derive", "Deserialize")
 }
 
+/// Leaves out what only the planted release has. That must be last, so that both builds have the same tags.
+fn unplanted<'a, T>(
+    all: impl IntoIterator<Item = &'a T>,
+    attrs: impl Fn(&T) -> &[Attribute],
+) -> Vec<&'a T> {
+    let (mut all, is_planted) = (Vec::from_iter(all), |it: &&T| has(attrs(it), "cfg", "planted"));
+    assert!(all.is_sorted_by_key(is_planted), "a planted field or variant must stay last");
+    all.retain(|it| !is_planted(it));
+    all
+}
+
 fn tags(fields: &Fields) -> Vec<String> {
-    let stored = fields.iter().filter(|it| !options(&it.attrs).contains("(skip)"));
+    let fields = unplanted(fields, |it| &it.attrs);
+    let stored = fields.into_iter().filter(|it| !options(&it.attrs).contains("(skip)"));
     let line = |it: &syn::Field| {
         let name = it.ident.as_ref().map_or("_".into(), text);
         format!("{name}: {}{}", text(&it.ty), options(&it.attrs))
@@ -76,7 +88,7 @@ impl Visit<'_> for Reader<'_> {
             return;
         }
         let mut variants = Vec::new();
-        for it in &item.variants {
+        for it in unplanted(&item.variants, |it| &it.attrs) {
             let contents = match &it.fields {
                 Fields::Named(_) => {
                     self.add(format!("{}::{}", item.ident, it.ident), &[], tags(&it.fields));
