@@ -66,3 +66,9 @@ but the planted one must serve this release's programs, so the status now has pl
 With the gate taken out (`SALTPAN_PLANTED=NoGate`), the old voters fail on the first new entry, which a test shows.
 
 The planted release has one build of the clients, so its name differs only after a `+`, which programs ignore. A real next release will need its own clients in that run.
+
+## A race that two bytes showed
+
+The format in every message shifted the engine's simulated traces, and `writers_that_wait_for_each_other_all_begin_soon` took 6.1 s against its limit of 4. The cause was older. The leader let all waiting writers go only if
+no claim was left when a stall was reported. If a waiter's heartbeat came between those of two stalled nodes, it got the first one's room, so a claim was always left, and eight writers began two at a time, 2 s apart.
+The leader now remembers which turns were under way at the first stall, and releases the queue when the last of those has stalled. The test is unchanged.

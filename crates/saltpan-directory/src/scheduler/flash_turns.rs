@@ -4,7 +4,7 @@
 //! none could commit and free its old version. So writers claim what they expect to write, and nodes whose
 //! claims do not fit wait in a queue. A turn only orders writers: the holders still decide what fits.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -30,6 +30,8 @@ pub(super) struct FlashTurns {
     /// So many at the front of the queue need not wait any longer.
     released: usize,
     claimed_bytes: u64,
+    /// Since a turn has stalled: the nodes that had turns then, and have yet to say that those have too.
+    unstalled: BTreeSet<NodeId>,
     /// These are as of the last poll.
     room_bytes: u64,
     viewed_bytes: u64,
@@ -57,6 +59,7 @@ impl FlashTurns {
         let members = &directory.membership().members;
         let serves = |id: &NodeId| members.get(id).is_some_and(|it| it.state.serves());
         self.reports.retain(|id, _| serves(id));
+        self.unstalled.retain(serves);
         while let Some(place) = self.queue.iter().position(|id| !serves(id)) {
             self.leave_queue(place);
         }
@@ -85,7 +88,7 @@ impl FlashTurns {
         let of_others = self.claimed_bytes.saturating_sub(before);
         self.claimed_bytes = of_others.saturating_add(report.claimed_bytes);
         // Those whose turn it is may be waiting for the rest: at a barrier, or for room that their views keep.
-        if report.has_stalled && self.claimed_bytes == 0 {
+        if self.have_all_stalled(node, &report) {
             self.released = self.queue.len();
         }
         if let Some(claimed_bytes) = report.refused_bytes {
@@ -122,6 +125,23 @@ impl FlashTurns {
             do_others_write: of_others > 0,
             hopeless_bytes: self.refusal.as_ref().map(|it| it.claimed_bytes),
         }
+    }
+
+    /// Whether this report tells of the last to stall, of the turns that were under way together. They are
+    /// reported one by one, and the room of the first may have gone to a waiter by then, whose turn must not count.
+    fn have_all_stalled(&mut self, node: NodeId, report: &FlashClaims) -> bool {
+        if report.has_stalled && self.unstalled.is_empty() {
+            let others = self.reports.iter().filter(|(_, it)| it.claimed_bytes > 0);
+            self.unstalled = others.map(|(&id, _)| id).chain([node]).collect();
+        }
+        let was_awaited = report.claimed_bytes == 0 && self.unstalled.remove(&node);
+        let is_last = was_awaited && self.unstalled.is_empty();
+        let have_all = report.has_stalled && (is_last || self.claimed_bytes == 0);
+        // A turn that has ended in the ordinary way shows that the writers are getting on.
+        if have_all || (was_awaited && !report.has_stalled) || self.queue.is_empty() {
+            self.unstalled.clear();
+        }
+        have_all
     }
 
     /// While there is one, every node's room and claims must be fresh.
