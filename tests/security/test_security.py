@@ -971,7 +971,7 @@ def test_another_user_cannot_make_a_writer_raise_deadlock(stand_ins, as_user, is
     holder("(held := pool.create('private', 4, mode=0o600).update()).__enter__()")
     hostile(f"""
         node, own = Raw(), pool.create('own', 4)._id
-        write = lambda txn, thread: (BEGIN, txn, 1, own, 1, 0, 1, 0, 0, 0, thread, 0, 0)
+        write = lambda txn, thread: (BEGIN, txn, 1, own, 1, 0, 1, 0, 0, 0, thread, 0, 0, 0, 0, 0)
         node.call(*write(1, {posing_as(waiter)}))
         node.post(*write(2, {posing_as(holder)}))
     """)
