@@ -6,11 +6,10 @@
 The second form is for separate machines, whose nodes have `coded_from = "8KiB"`. One creates the
 array. Then all N run each phase, and whoever starts them restarts and destroys nodes in between.
 
-Prints a line of JSON for each phase. A sweep and the last check read every stamp, and all of one
-piece in each slab. The data is one constant with a stamp in every MiB, which says where it lies and
-which sweep wrote it. It shrinks over a thousand times, so the directory, the number of extents and
-the nodes' indexes are real, and the rates of disks and links are not. `coded_from` is lowered, so
-that such small extents are still cut into stripes.
+Prints a line of JSON for each phase, and checks every stamp. The data is one constant with a stamp
+in every MiB, which says where it lies and which sweep wrote it. It shrinks over a thousand times,
+so the directory, the number of extents and the nodes' indexes are real, and the rates of disks and
+links are not. `coded_from` is lowered, so that such small extents are still cut into stripes.
 """
 
 import argparse
@@ -40,6 +39,7 @@ NAME = "field"
 # The sweep whose stamps each phase reads, and that whose stamps it writes.
 PHASES = {"write": (None, 1), "sweep": (1, 2), "check": (2, None)}
 SETTLES_WITHIN_S = 3600
+MOST_REFUSALS = 5
 SETTINGS = ["repair_grace_s=1", "coded_from=8KiB"]
 
 
@@ -49,35 +49,57 @@ def stamps(slab: int, piece: int, sweep: int) -> np.ndarray:
     return (np.arange(first, first + count, dtype="u4") << 2) + sweep
 
 
-def work(
-    pool_dir: str | None, node: int | None, slabs: range, reads: int | None, writes: int | None
-) -> None:
-    """Checks some slabs for the stamps of the sweep `reads`, and gives them those of `writes`."""
+def visit(array: saltpan.Array, slab: int, reads: int | None, writes: int | None) -> None:
+    """Checks a slab for the stamps of the sweep `reads`, and gives it those of `writes`."""
+    values = np.full(PIECE, FILLER, "u4")
+    declare = array.write if reads is None else array.read if writes is None else array.update
+    with declare(slab).copying() as transaction:
+        for piece in range(PIECES_IN_SLAB):
+            if reads is not None:
+                transaction.read_into(values, start=piece * PIECE)
+                assert np.array_equal(values[::STAMP_EVERY], stamps(slab, piece, reads))
+                assert (values[1::1021] != FILLER).sum() == 0
+            if writes is not None:
+                values[::STAMP_EVERY] = stamps(slab, piece, writes)
+                transaction.write_from(values, start=piece * PIECE)
+
+
+def sample(array: saltpan.Array, slab: int, reads: int | None, writes: int | None) -> None:
+    """As `visit`, but it reads only the stamps, and all of one piece."""
+    if reads is not None:
+        due = [stamps(slab, piece, reads) for piece in range(PIECES_IN_SLAB)]
+        assert np.array_equal(array[slab, :, ::STAMP_EVERY], due)
+        piece, values = slab % PIECES_IN_SLAB, np.full(PIECE, FILLER, "u4")
+        values[::STAMP_EVERY] = due[piece]
+        assert np.array_equal(array[slab, piece], values)
+    if writes is not None:
+        visit(array, slab, None, writes)
+
+
+def work(pool_dir: str, node: int, slabs: range, reads: int | None, writes: int | None) -> None:
     array = saltpan.connect(pool_dir, node=node).open(NAME)
-    values, found = np.full(PIECE, FILLER, "u4"), np.empty(PIECE, "u4")
     for slab in slabs:
-        if reads is not None:
-            due = [stamps(slab, piece, reads) for piece in range(PIECES_IN_SLAB)]
-            assert np.array_equal(array[slab, :, ::STAMP_EVERY], due)
-            piece = slab % PIECES_IN_SLAB
-            values[::STAMP_EVERY], found[:] = due[piece], array[slab, piece]
-            assert np.array_equal(found, values)
-        if writes is not None:
-            with array.write(slab).copying() as transaction:
-                for piece in range(PIECES_IN_SLAB):
-                    values[::STAMP_EVERY] = stamps(slab, piece, writes)
-                    transaction.write_from(values, start=piece * PIECE)
+        visit(array, slab, reads, writes)
 
 
-def work_alone(phase: str, share: str, slabs: int) -> None:
+def work_alone(phase: str, share: str, slabs: int, treat: Callable[..., None]) -> None:
     """One machine's share of a phase, on its own node. Each phase gives it other slabs."""
     started, (place, count) = time.monotonic(), map(int, share.split("/"))
+    pool, refusals = saltpan.connect(), 0
     if phase == "create":
-        saltpan.connect().create(NAME, (slabs, PIECES_IN_SLAB, PIECE), "u4")
-    else:
-        first = (place + list(PHASES).index(phase)) % count
-        work(None, None, range(first, slabs, count), *PHASES[phase])
-    print(json.dumps({"phase": phase, "seconds": round(time.monotonic() - started, 1)}))
+        pool.create(NAME, (slabs, PIECES_IN_SLAB, PIECE), "u4")
+        return
+    todo = list(range((place + list(PHASES).index(phase)) % count, slabs, count))
+    while todo:
+        try:
+            treat(pool.open(NAME), todo[0], *PHASES[phase])
+            del todo[0]
+        except saltpan.Refused:
+            # A starved machine can lose its locks. The slab is as it was.
+            if (refusals := refusals + 1) > MOST_REFUSALS:
+                raise
+    seconds = round(time.monotonic() - started, 1)
+    print(json.dumps({"phase": phase, "seconds": seconds, "refusals": refusals}))
 
 
 class Run:
@@ -138,10 +160,13 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--phase", choices=["create", *PHASES], help="only this, on this machine")
     parser.add_argument("--share", default="0/1", metavar="K/N", help="the Kth of N, from 0")
+    # Off by default, since it can miss damage. It reads a sixteenth of the frames, so use it where
+    # machines cost much. Its gain was not measured alone. See journal/separate-machines-0.4.md.
+    parser.add_argument("--sample", action="store_true", help="with --phase, read only the stamps")
     args = parser.parse_args()
     nodes, slabs = list(range(args.nodes)), max(1, round(args.tb * 1e12 / SLAB_BYTES))
     if args.phase:
-        work_alone(args.phase, args.share, slabs)
+        work_alone(args.phase, args.share, slabs, sample if args.sample else visit)
         return
     settings = [word for it in [*SETTINGS, *args.set] for word in ("--set", it)]
 

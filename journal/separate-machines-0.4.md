@@ -1,6 +1,6 @@
-# Five questions for separate machines, before 0.4
+# Six questions for separate machines, before 0.4
 
-Each was written down before any machine was started.
+Five were written down before any machine was started.
 
 | Question | What one machine of 32 cores left open | The fewest machines that answer it |
 |---|---|---|
@@ -33,3 +33,46 @@ One run each, with eight notebooks and sixteen ranks. The aims are 25 ms and 100
 On these links an update takes as long as the aim allows even with no sweep, and the two runs without one differ by half. Where the disk is not the limit, a sweep adds a quarter to the median, and loses more than it should.
 Where it is, a sweep adds 61 ms. At that cap one shard of 1 MiB takes 12 ms, and an update makes three syncs in turn, each on several busy disks. So waiting for one or two shards each time would explain it; that was not measured.
 A drive of 3 GB/s would make the same wait 40 times shorter. [A small payload in the commit's record](notebook-beside-a-sweep.md) would remove one of the three.
+
+## C to F: 512 nodes (213 core-hours)
+
+`92c2f1a8` ran on 69 machines of eight cores. A sixth question was added to them, from [the attempt on one machine](../docs/benchmarks.md#terabytes-and-repair), but was written here only afterwards:
+**F. Does the pool hold 60 TB?** One machine needs 90 minutes for it. Each figure is of one run, and one machine was about three times as slow as the median.
+
+### C: no refusal now, but not within 1 s
+
+| 65,536 × 10, seconds | Begin and end | Write | Read back |
+|---|---|---|---|
+| `abc56c0c`, pieces of 16 KiB | 6.5, 6.3 | 3.8, 2.8 | Failed for most ranks |
+| Now: written; updated with halos, twice | 4.3; 5.4, 3.1 | 2.6; 2.8, 2.8 | 4.5; 1.9, 2.4 |
+| … as a batch | 5.8, 8.4 | 3.0, 3.9 | 1.6, 2.2 |
+| Pieces of 1 KiB: updated twice; as a batch | 2.1, 1.1; 1.0 | 0.9, 0.9; 0.8 | 1.1, 0.8; 2.5 |
+
+Nothing was refused, and no cell was wrong. The larger pieces are 10 GiB a step, which these tunnels need about a second for. But the leader's thread took 5.9 s for each such step and its read-back, against 1.4 for the smaller.
+**So the leader's cost still grows with the bytes,** and the larger pieces take longest as a batch. Nobody has profiled that.
+
+### D: no
+
+376,000 lookups a second within one version, beside about 5,400 commits. Across versions it was 289,000, where `e205239` made 4,000. But that commit made 1,250,000 within one version, on 85 machines, and 26,000 small commits a second against 16,000 now.
+Other hosts may explain that. So may [the mailboxes](mailboxes.md): 64 clients and eight nodes share eight cores, and polling gains only where cores are free. The two were not told apart. One machine with `--clients` far above its cores could do that.
+
+### E: nearly
+
+| 1,000 writers of 200 MiB, nodes of 1 GiB | End call: median; slowest 1%; slowest, s | First store to last end, s |
+|---|--:|--:|
+| `e205239`, on 85 machines | 0.9; 3.6; 4.8 | 13.5 |
+| Now | 0.4; 1.6; **2.3** | **26.8** |
+| … with the leader and a voter killed | 0.4; 1.6; **4.8** | 29.9 |
+
+All committed, and read back whole. **The end calls are shorter, but the whole storm takes twice as long,** on a fifth fewer machines. Plain TCP was not timed here, so the links' part in that is not known. About 3,500 shards were sent again to go round slow holders.
+The kills came 8 s after the writers' barrier, with all others in mid-write, but the two victims' own writers had ended. So this is not two machines lost at the end calls.
+
+The read-back took 75 s against 11, and read twice the bytes that it wanted. It had moved nine tenths of those after 30 s. I had set time limits by the old figures, and so lost the first two storms, and 28 core-hours.
+
+### F: yes, of constants
+
+60.0 TB in 209,550 extents took 76 MiB of the directory and 34 GiB of flash. It was written in 184 s, swept in 188 s, came back from a power cut of all machines in 49 s, and was protected again 25 s after two machines with 16 nodes were killed.
+Every stamp was then right. One commit of the 28,000 was refused, when a starved machine lost its lease; the benchmark now writes such a slab again.
+
+The phases read only the stamps and 1/256 of the other bytes. An independent tester (a model) showed that this misses zeroed frames, so it is now the option `--sample`.
+Such data says nothing of the rates of disks, links or repair. Its extents are over four times as large as those of real data can be, which would need that many more of them. Why the restart took 49 s was not looked into.
