@@ -98,6 +98,7 @@ UNS1, UNS4 and UNS6 were three siblings, because the rule lay in each process's 
   So the process tells its own view when it connects, as digests of pids and start times, and either view suffices. A variable in the environment would have missed workers that were started before `saltpan.team()`.
 
 The remainder is a process that no rank has started and that reads without `step.batch`. It makes the very calls of a notebook that watches the job, which must be answered.
+A clone, a restore and a `diff` use bytes without a begin, so they took the last save in silence (SHA9). Each now declares a read first, and so meets the same rule. The node itself does not check a reflink; a new caller of one must do likewise.
 Listings such as `saltpan ls` also show the last save's shapes.
 
 ## Checks

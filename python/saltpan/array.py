@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import math
 import operator
@@ -494,6 +495,14 @@ class Array(Node[_native.ArrayInfo]):
             if error.reason != "forgotten":
                 raise
         return True
+
+    def _declare_read(self) -> None:
+        """For a call that uses its values and loads none. It is refused whenever a read would be.
+
+        Lost bytes are left to that call, which may not need them.
+        """
+        with contextlib.suppress(RangeLost), self.read().copying():
+            pass
 
     def _is_written(self, index: Any) -> bool:
         """Whether any of a range has been written, if only with zeros."""

@@ -411,6 +411,38 @@ def test_nor_on_rows_that_a_worker_has_appended(stand_ins, pool):
         job.finish()
 
 
+@pytest.mark.parametrize("every", [1, 10], ids=["control", "unsaved"])
+def test_clones_restores_and_diffs_do_not_take_the_last_save(stand_ins, pool, every):
+    """SHA9. None of them loads the bytes that it uses."""
+    code = f"""
+        from saltpan.housekeeping import diff, restore_snapshot
+        u = pool.open("u")
+        def restored():
+            pool.create_snapshot("now", "u")
+            restore_snapshot(pool, "now", "u", to="restored")
+            return pool.open("restored")[0]
+        for step in team.steps(3, save_every={every}):
+            if step.number == 2:
+                for ask, saved in [
+                    (lambda: len([*diff(pool, "u", "start")]), 1),
+                    (lambda: pool.clone("u", "copy")[0], 2),
+                    (restored, 2),
+                ]:
+                    try:
+                        with team.repeatable():
+                            answer = ask()
+                    except saltpan.NotRepeatable:
+                        answer = None
+                    assert answer == (saved if {every} == 1 else None), answer
+            with step.transaction(u.update()) as (y,):
+                y += 1
+    """
+    pool.create("u", 2, "i8")[:] = 0
+    pool.clone("u", "start")
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+
+
 @pytest.mark.parametrize("restarts", [False, True], ids=["plain", "restartable"])
 def test_no_process_of_the_job_is_given_such_a_length(stand_ins, pool, restarts, tmp_path):
     """UNS6. One rank's worker appends, and the other rank and both workers ask in every way."""

@@ -86,6 +86,8 @@ def _array_differences(one: Array, other: Array) -> Iterator[str]:
         yield f"differ in fill_value: {one.fill_value!s} and {other.fill_value!s}"
     if (one.dtype, one.shape) != (other.dtype, other.shape) or one.nbytes == 0:
         return
+    one._declare_read()
+    other._declare_read()
     for slab in _unshared_slabs(one, other):
         ours, theirs = (each[(*slab, ...)] for each in (one, other))
         if (unequal := _bytes_of(ours) != _bytes_of(theirs)).any():
