@@ -28,6 +28,7 @@ def _arguments() -> argparse.Namespace:
     option(
         "--only", type=lambda text: text.split(","), help="these attacks, such as tiles,raw-pins"
     )
+    option("--without", type=lambda text: text.split(","), default=[], help="all attacks but these")
     option("--episodes", metavar="A[-B]", help="replay only these of the seed's episodes")
     option("--quota", choices=plan.QUOTAS, help="of the hostile user; by default it varies")
     option("--nodes", type=int, default=6)
@@ -46,8 +47,9 @@ def _build_raw() -> Path:
 def _episodes(args: argparse.Namespace, raw: Path):
     listed = subprocess.run([raw], capture_output=True, text=True, check=True).stdout
     names = [*attacks.ALL, *(f"raw-{name}" for name in listed.split())]
-    if set(args.only or ()) - set(names):
+    if {*(args.only or ()), *args.without} - set(names):
         sys.exit(f"the attacks are {', '.join(names)}")
+    names = [name for name in names if name not in args.without]
     episodes = plan.episodes(args.seed, args.only or names, args.nodes, args.quota)
     if args.episodes:
         first, _, last = args.episodes.partition("-")

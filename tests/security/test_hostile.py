@@ -31,17 +31,28 @@ def test_a_pause_is_a_violation_even_if_the_machine_stalled_too(tmp_path):
     assert (pause["check"], pause["seconds"], pause["control_cpu_late_s"]) == ("pause", 1.0, 0.9)
 
 
-@pytest.mark.parametrize("revisions", [False, True], ids=["plain", "revisions"])
-def test_a_hostile_user_harms_no_other(second_user, public_dir, monkeypatch, revisions):
-    if revisions:
-        monkeypatch.setenv("SALTPAN_HOSTILE_REVISIONS", "1")
-    dir = public_dir / "run"
-    command = [sys.executable, "-m", "hostile", dir, "--seed", "1", "--seconds", "45"]
+def attack(dir: Path, *options: str) -> dict:
+    command = [sys.executable, "-m", "hostile", dir, "--seed", "1", *options]
     done = subprocess.run(command, cwd=Path(__file__).parents[1])
     summary = json.loads((dir / "summary.json").read_text())
     assert summary["violations"] == []
     assert done.returncode == 0
+    return summary
+
+
+@pytest.mark.parametrize("revisions", [False, True], ids=["plain", "revisions"])
+def test_a_hostile_user_harms_no_other(second_user, public_dir, monkeypatch, revisions):
+    if revisions:
+        monkeypatch.setenv("SALTPAN_HOSTILE_REVISIONS", "1")
+    # One more attack in the deck would change all of this seed's episodes.
+    summary = attack(public_dir / "run", "--seconds", "45", "--without", "raw-small-reads")
     # A run in which little happened proves little.
     assert summary["episodes"] >= 5
     assert summary["victim_commits"] > 500
+    assert summary["hostile_calls"]["ok"] > 1000
+
+
+def test_nor_by_small_reads(second_user, public_dir):
+    summary = attack(public_dir / "run", "--seconds", "8", "--only", "raw-small-reads")
+    assert summary["victim_commits"] > 50
     assert summary["hostile_calls"]["ok"] > 1000

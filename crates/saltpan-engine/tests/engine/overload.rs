@@ -20,6 +20,16 @@ const WINDOW_RANGES: usize = 7500;
 
 /// Has every rank begin at once, on disks that take 0.2 s a call.
 async fn begin_all(pool: &Pool, nodes: &[Node], ranks: usize, ranges: usize) -> Vec<Result<()>> {
+    time_begins(pool, nodes, ranks, ranges).await.into_iter().map(|(begun, _)| begun).collect()
+}
+
+/// The same, with the time at which each begin ended.
+async fn time_begins(
+    pool: &Pool,
+    nodes: &[Node],
+    ranks: usize,
+    ranges: usize,
+) -> Vec<(Result<()>, Instant)> {
     create(&nodes[0].engine, ranks).await;
     let array = nodes[0].engine.array("field").await.unwrap().id;
     pool.disks.iter().for_each(|disk| disk.set_latency_ms(200..201));
@@ -30,9 +40,8 @@ async fn begin_all(pool: &Pool, nodes: &[Node], ranks: usize, ranges: usize) -> 
         let (user, owner) = (user(), LockOwner { pid: 1, thread: rank as u64 });
         let request =
             BeginRequest { user, owner, ranges, at: None, batch: None, may_defer_lock: false };
-        on_behalf_of(request.user.uid, nodes[rank % nodes.len()].engine.begin(request))
-            .await
-            .map(drop)
+        let engine = &nodes[rank % nodes.len()].engine;
+        (on_behalf_of(request.user.uid, engine.begin(request)).await.map(drop), Instant::now())
     };
     join_all((0..ranks).map(begin)).await
 }
@@ -68,9 +77,10 @@ async fn begin_all_and_lose_quorum(
         nodes[..3].iter().for_each(|node| node.host.kill());
         Instant::now()
     };
-    let (begun, killed_at) = futures::join!(begin_all(&pool, &nodes[3..], ranks, ranges), kill);
+    let (begun, killed_at) = futures::join!(time_begins(&pool, &nodes[3..], ranks, ranges), kill);
     assert!(killed_at.elapsed() < Duration::from_secs(20));
-    begun
+    assert!(begun.iter().all(|(it, at)| it.is_ok() || *at > killed_at), "one gave up too early");
+    begun.into_iter().map(|(begun, _)| begun).collect()
 }
 
 fn is_unavailable(begun: &Result<()>) -> bool {
