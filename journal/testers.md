@@ -40,6 +40,9 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `2dc5c7b3` | Unsaved steps, `--mpi`, and a job's files | 13 | UNS, FLS | 0 | 3 | 0 | 0 | 6 | Not counted | Not counted |
 | `2dc5c7b3` | Files in place | 8 | ARC | 0 | 1 | 0 | 0 | 4 | Not counted | Not counted |
 | `d58db53a` | The core, by a recorded check | 20 | None | 0 | 0 | 0 | 0 | 2 | Not counted | Not counted |
+| `cc5883bc` | Archiving, files in place and S3 | 15 | ARK | 5 | 1 | 0 | 0 | 1 | Not counted | Not counted |
+| `cc5883bc` | Clones, the log, schedules and quotas | 15 | SHA | 2 | 2 | 0 | 0 | 5 | Not counted | 1 |
+| `cc5883bc` | Serving, login machines, and values through xarray | 20 | SRV | 0 | 2 | 1 | 1 | 2 | Not counted | Not counted |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
