@@ -40,6 +40,7 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `2dc5c7b3` | Unsaved steps, `--mpi`, and a job's files | 13 | UNS, FLS | 0 | 3 | 0 | 0 | 6 | Not counted | Not counted |
 | `2dc5c7b3` | Files in place | 8 | ARC | 0 | 1 | 0 | 0 | 4 | Not counted | Not counted |
 | `d58db53a` | The core, by a recorded check | 20 | None | 0 | 0 | 0 | 0 | 2 | Not counted | Not counted |
+| `cc5883bc`, `01c7d227` | The core and the new features, by a recorded check | 30 | RCK | 0 | 0 | 0 | 0 | 8 | Not counted | Not counted |
 | `cc5883bc` | Archiving, files in place and S3 | 15 | ARK | 5 | 1 | 0 | 0 | 1 | Not counted | Not counted |
 | `cc5883bc` | Clones, the log, schedules and quotas | 15 | SHA | 2 | 2 | 0 | 0 | 5 | Not counted | 1 |
 | `cc5883bc` | Serving, login machines, and values through xarray | 20 | SRV | 0 | 2 | 1 | 1 | 2 | Not counted | Not counted |
@@ -74,6 +75,11 @@ At `d58db53a`, after the changes to commits, repair, the directory and the pager
 Three were the project's recorders, with seeds 910271 to 910273. The tester's own covered 64 ranks on tiles with halos, long writes on 17 nodes, paused readers, sweeps beyond memory, and nearly full flash.
 Two documents promised too much, and were corrected: a holder that has just fallen silent still counts towards a commit, and a doomed load waits 90 s after its node's crash.
 They did not reach an unprivileged user, power cuts or memory caps. Later changes to habits, to turns near full flash and to jobs' files came after this check. No tester has tried the fixes of the UNS, FLS and ARC finds.
+
+At `cc5883bc` and `01c7d227`, with clones, archives, serving and the log, a tester made [22 recorded runs](../bench/results/record-check-0.4.md) at a load of 120 to 210. None lost a byte or gave a wrong value, and two raised alarms.
+One was RCK6. In the other (RCK7, history seed 77307) a node got no lock for 10.03 s, against the limit of 10. Its small commits seem to have queued behind its own commit of thousands of extents. The machine's load is the likely cause, but that is not shown.
+That tester also found three tests that had become weaker, which are mended. One mutation of the record, an end call of 11 s, is missed if its node happens to be paused (RCK8).
+No tester has tried rolling upgrades, the packages, the fix of UNS6, or the fixes of the ARK, SHA and SRV finds.
 
 No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds. Nor has any tried stand-ins under cgroup v2.
 

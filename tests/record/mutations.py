@@ -208,7 +208,7 @@ def mutate(original):
         "a power cut brings back an old tree": old_tree,
         "a SIGBUS without a release": die,
         "a log lacks a commit": lambda r: [lines.pop(1) for lines in logs(r)],
-        "a log has a commit twice": lambda r: [lines.append(lines[-1]) for lines in logs(r)],
+        "a log has a commit twice": lambda r: [it.append([*it[-1]]) for it in logs(r)],
         "a log has other bytes": lambda r: [it.__setitem__(3, 1) for it in logs(r)[-1]],
         "a log has another user": lambda r: [it.__setitem__(2, 7) for it in logs(r)[-1]],
         "a truncation was not made": lambda r: [

@@ -7,6 +7,7 @@ from .checks import Checks
 from .clones import Clones
 from .copies import Copies
 from .datasets import Datasets
+from .extras import Extras
 from .files import Files
 from .groups import Groups
 from .intruders import Intruders
@@ -48,11 +49,13 @@ ROLES |= {"importer": 1, "curator": 1, "warden": 1, "intruder": 1}
 ROLES |= {"fortranist": 1, "waiter": 1, "translator": 1, "miniaturist": 1}
 ROLES |= {"gardener": 2, "surveyor": 2, "primer": 1}
 ROLES |= {"cloner": 2, "modeller": 1}
-ROLES |= {"freezer": 1, "librarian": 1, "referrer": 1, "chronicler": 1}
+# What the freezer has archived outlives wiped disks, which would hide a loss from the other checks.
+ROLES |= {"freezer": 0, "librarian": 1, "referrer": 1, "chronicler": 1}
 ROLES |= {"browser": 2}
 # These take so much of a pool, or need so much of it left, that they run only if asked for.
 ROLES |= {"hog": 0, "bystander": 0, "columnist": 0, "renamer": 0, "cataloguer": 0, "keeper": 0}
 ROLES |= {"crowd": 0, "giant": 0, "stationer": 0, "hoarder": 0, "seeker": 0, "foreman": 0}
+ROLES |= {"timetabler": 0, "treasurer": 0, "sampler": 0, "stacker": 0}
 OTHER_USERS = ["spy", "squatter", "glutton", "hog", "bystander", "hoarder", "warden", "intruder"]
 KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 
@@ -60,6 +63,6 @@ KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 def play(dir, role, *numbers):
     kinds = Catalog, Copies, Datasets, Lasting, Neighbours, Observers, Races, Tiles
     kinds += Archives, Checks, Clones, Files, Groups, Intruders, Locks, Programs, Tiers, Workers
-    kinds += (Browsers,)
+    kinds += (Browsers, Extras)
     kind = next(each for each in kinds if hasattr(each, role))
     getattr(kind(dir, role, *numbers), role)()

@@ -1,0 +1,40 @@
+"""A program that takes another effective user for a while."""
+
+import pytest
+
+from standins import NOBODY
+
+CHANGING = f"""
+    import os
+    array = pool.create("a", 2, "u1", mode=0o666)
+    try:
+        with pool.batch(), (txn := array.update(0)).copying():
+            txn.write_from(np.ones(1, "u1"))
+            os.seteuid({NOBODY} if sys.argv[1] == "other" else 0)
+            print("ready")
+            input()
+            os.seteuid(0)
+    except saltpan.Error:
+        pass
+    print(pool.create("b", 1, "u1").owner)
+"""
+
+
+@pytest.mark.parametrize(
+    "user",
+    [
+        "control",
+        pytest.param(
+            "other", marks=pytest.mark.open_bug("RCK6", raises=AssertionError, shows="often")
+        ),
+    ],
+)
+def test_a_connection_keeps_its_user_through_a_restart(second_user, start_pool, user):
+    stand_ins = start_pool(5)
+    program = stand_ins.start(0, CHANGING, user)
+    program.hear()
+    stand_ins.kill(0)
+    stand_ins.up()
+    stand_ins.wait_for_health()
+    program.tell()
+    assert program.finish().strip() == "0"
