@@ -1,6 +1,6 @@
 # Clones: who may share bytes, and who pays
 
-Ends TOL11. The code is in `directory/series/sharing.rs`, `directory/commands/clones.rs` and `python/saltpan/housekeeping/_clone.py`.
+Ends TOL11 and SHA2 to SHA5. The code is in `directory/series/sharing.rs`, `directory/commands/clones.rs` and `python/saltpan/housekeeping/_clone.py`.
 
 ## The problem
 
@@ -77,10 +77,33 @@ They reuse the growth that users' quotas work out, for commits and batches. What
 old array is still there, so a check at that moment would refuse what adds nothing. A hidden array may therefore join a full group, and is checked when it gets its name, net of what it replaces.
 Snapshots are not counted: they have a user, and no group.
 
+## What an independent tester (a model) found
+
+**SHA2 and SHA3: a group was charged what the clone's owner was.** A user's charge may rise through another's doing, and the user can then delete their clone. A group's rose
+the same way, but stopped members who could delete nothing. And a clone that was free when it joined needed no room, so `cp` and `rm` took a group of 8 MiB to 48.
+
+| Option | Why not |
+|---|---|
+| Check shared bytes when a clone joins | Each passes by itself, since those before it still count for nothing. |
+| Free only while the source has the same group | A `chown` of the source would have to settle all its series, and a source's overwrite would still take the group over. |
+| **A group counts each array in full** | Chosen. Only an array's own writes, and its joining, change the count, and both are checked. |
+
+The price is that a clone in a project with a quota needs room there, although it takes no flash. So that a private what-if copy needs none, a clone now gets its folder's group, as a
+new array does, and no longer its source's.
+
+**SHA4: only the origin kept bytes free.** A rollback replaces the origin with a clone, so colleagues paid in full for bytes that the owner still had. Making that clone the origin
+fails at the second restore from the same snapshot, which names the old origin again. Instead the charge is capped by what two more *keepers* lack: the clone's own source, and the
+writer's largest clone. The first alone misses clones from before the rollback. The second alone charges a new clone for what the owner has overwritten since. The writer's clones have no
+such cap, or a clone of a colleague's clone would make both free. The property test's bound follows the new rule, and it now also wants every distinct byte paid for by someone.
+
+**SHA5: an overwrite was taken to hit free bytes first**, since series count bytes and do not tell them apart. But a clone has its bytes in the same places as its keepers.
+So where a series is partly free, the check now looks under the write in their maps. The charge still rises by what both sides have overwritten, until that extent goes, and never past the clone's size.
+
 ## What remains
 
 - A backup holds clones in full, and says so. To keep the sharing, its manifest would have to name ranges of other files.
 - A `cp` whose source is compacted between the listing and the `Reflink` shares the old fragments, and pays for them.
 - A snapshot of a clone is charged for the bytes that the clone overwrites, even if the origin still has them.
-- A group's quota does not have clones wait for a collection, so it can be passed by what is deleted within one.
+- A group's quota counts a restore's hidden copies beside the arrays that they replace, so a write to a group that is over half full can be refused while one runs.
+- Group quotas are in neither the simulation nor the recorded check.
 - `Pool.clone` imports `housekeeping` when it is called, because that package is built on `Pool`.

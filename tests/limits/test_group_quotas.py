@@ -105,15 +105,41 @@ def test_a_group_that_is_over_it_can_still_overwrite_restore_move_and_delete(pro
         alice.delete("project", recursive=True)
 
 
-def test_a_clone_counts_for_what_its_owner_pays(project):
+def test_a_clone_needs_room_in_it_however_it_joins(project):
+    """SHA2."""
+    with acting(project, BOB) as bob:
+        bob.create("private", 2 * MIB, "u1")[:] = noise(2, 2 * MIB)
+        for source in ("private", "project/a"):
+            with pytest.raises(saltpan.NoSpace, match=FULL):
+                bob.clone(source, "project/b")
+        with pytest.raises(saltpan.NoSpace, match=FULL):
+            bob.clone("private", "copy").chown(group=OCEAN)
+    wait_until(lambda: stored_mib(project) == 3, "the refused copies to be gone")
+
+
+def test_a_full_group_can_overwrite_a_clone_and_its_source(project):
+    project.command("quota", "--group", OCEAN, "6MiB")
     with acting(project, BOB) as bob:
         clone = bob.clone("project/a", "project/b")
         clone[:MIB] = noise(2, MIB)
+        part = clone.write(np.s_[: 2 * MIB])
+        with bob.batch() as batch, bob.transaction(part, batch=batch) as (view,):
+            view[:] = noise(3, 2 * MIB)
         with pytest.raises(saltpan.NoSpace, match=FULL):
-            clone[MIB : 2 * MIB] = noise(2, MIB)
+            clone[3 * MIB : 4 * MIB] = noise(2, MIB)
     with acting(project, ALICE) as alice:
-        alice.delete("project/a")
-    wait_until(lambda: stored_mib(project) == 3, "the clone to be charged")
+        alice.open("project/a")[: 3 * MIB] = noise(4, 3 * MIB)
+    assert stored_mib(project) == 6
+
+
+def test_a_clone_outside_its_folder_takes_none_of_it(project):
+    """SHA3."""
+    with acting(project, BOB) as bob:
+        assert bob.clone("project/a", "mine").group == BOB
+    with acting(project, ALICE) as alice:
+        alice.open("project/a")[: 3 * MIB] = noise(2, 3 * MIB)
+        alice.open("project/a")[3 * MIB : 4 * MIB] = noise(3, MIB)
+    assert stored_mib(project) == 4
 
 
 def test_only_an_operator_sets_it_and_it_outlasts_a_restart(start_pool):

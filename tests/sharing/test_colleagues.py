@@ -47,7 +47,8 @@ def test_a_clone_is_its_makers_and_no_more_open_than_its_source(
     ocean, pool, maker, umask, mode, due
 ):
     pool.chown("ocean/temp", group=OCEAN), pool.chmod("ocean/temp", mode)
-    pool.create_group("team", mode=0o777)  # What is made there would be open to all.
+    # What is made there would be open to all.
+    pool.create_group("team", mode=0o777).chown(group=OCEAN)
     with acting(ocean, maker, umask) as theirs:
         theirs.clone("ocean", "team/copy")
         clone = theirs.open("team/copy/temp")
@@ -150,3 +151,35 @@ def test_a_colleagues_restore_shares_too(start_pool):
         bob.delete("mine", recursive=True)
         with pytest.raises(saltpan.NoSpace, match="their quota"):
             restore_snapshot(bob, "nightly", "ocean", to="mine")
+
+
+def test_a_rollback_of_the_source_leaves_its_clones_free(start_pool):
+    """SHA4."""
+    ocean = with_ocean(start_pool(3))
+    ocean.command("quota", BOB, "1MiB")
+    with acting(ocean, BOB) as bob:
+        bob.clone("ocean", "before")
+    with acting(ocean, ALICE) as alice:
+        alice.create_snapshot("hers", "ocean")
+        restore_snapshot(alice, "hers", "ocean")
+        alice.delete_snapshot("hers")
+    wait_until(lambda: usage(ocean, ALICE)["shared_bytes"] == 0, "the old array to be collected")
+    with acting(ocean, BOB) as bob:
+        bob.clone("ocean", "after")
+    assert (usage(ocean, BOB)["stored_bytes"], usage(ocean, BOB)["shared_bytes"]) == (0, 16 * MIB)
+
+
+def test_over_their_quota_a_user_can_overwrite_what_they_pay_for(start_pool):
+    """SHA5."""
+    ocean = with_ocean(start_pool(3))
+    ocean.command("quota", BOB, "2MiB")
+    with acting(ocean, BOB) as bob:
+        bob.clone("ocean/temp", "mine")
+    with acting(ocean, ALICE) as alice:
+        alice.open("ocean/temp")[: 4 * MIB] = noise(2, 4 * MIB)
+    wait_until(lambda: usage(ocean, BOB)["stored_bytes"] == 4 * MIB, "Bob to be charged")
+    with acting(ocean, BOB) as bob:
+        clone = bob.open("mine")
+        clone[:MIB] = noise(3, MIB)
+        with pytest.raises(saltpan.NoSpace, match="their quota"):
+            clone[-MIB:] = noise(3, MIB)

@@ -55,13 +55,16 @@ pub(crate) struct Staging {
     pub id: ArrayId,
     pub target: ArrayId,
     pub appends: bool,
-    /// What publishing it adds to the target's stored bytes.
+    /// What publishing it adds to the bytes that the target's owner pays for.
     pub growth_bytes: i128,
     /// Whether it is a user's hidden array. See [`crate::commands::moved_bytes`].
     pub is_lent: bool,
     /// How many bytes of the target it covers, once the batch is being published.
     #[serde(default)]
     pub written_bytes: u64,
+    /// How much less it adds for the target's Unix group. See [`Replaced`](crate::rules::shares::Replaced).
+    #[serde(default)]
+    pub shared_bytes: u64,
 }
 
 impl Staging {

@@ -54,7 +54,8 @@ def _clone(pool: Pool, fixed: Snapshot, source: str, name: str) -> Array | Group
         _fill(fixed, [(it, copies[at]) for at, it in wanted.items() if isinstance(it, SavedArray)])
         guards = saved.accesses([*wanted.values()])
         pairs = zip(wanted.items(), guards, strict=True)
-        hidden.finish({}, {at: _access_of(each, guarding) for (at, each), guarding in pairs})
+        gid = _unix_group_at(pool, name)
+        hidden.finish({}, {at: _access_of(each, guarding, gid) for (at, each), guarding in pairs})
         made = _handle(pool, hidden.name_of(name), name, is_array=name in copies)
         stage.check_host()
         hidden.guard(stage.revision).expect_absent(name)
@@ -95,9 +96,16 @@ def _fill(fixed: Snapshot, pairs: Sequence[tuple[SavedArray, Array]]) -> None:
             fill(pair)
 
 
-def _access_of(saved: Saved, guards: Iterable[Access]) -> Access:
+def _unix_group_at(pool: Pool, name: str) -> int:
+    """That of the folder, if the caller is in it, so a copy elsewhere takes none of its quota."""
+    home = _staging.nearest_group(pool, name)
+    if home is None or home.mode & STICKY or home.group not in User.calling().gids:
+        return os.getegid()
+    return home.group
+
+
+def _access_of(saved: Saved, guards: Iterable[Access], group: int) -> Access:
     """The caller's own, and open to nobody whom the source or the umask leaves out."""
-    group = saved.group if saved.group in User.calling().gids else os.getegid()
     others = _native.default_mode() & 0o066
     if isinstance(saved, SavedGroup):
         others |= others >> 2 & 0o011

@@ -30,7 +30,8 @@ impl ByGroup {
     }
 }
 
+/// A clone counts in full, so that no write or deletion of one array raises what another costs its group.
 /// What a batch has staged is its user's until it is published.
 fn counted_bytes(array: &Array) -> u64 {
-    if array.target.is_none() { array.charged_bytes() } else { 0 }
+    if array.target.is_none() { array.resident_bytes() } else { 0 }
 }

@@ -98,7 +98,8 @@ impl Directory {
         }
         // A hidden array may yet get another group, so that is checked when it gets its name.
         if !self.arrays.tree.is_hidden(id) {
-            self.shares().check_group_quota(target.access.group, 0, added_bytes)?;
+            let on_flash = shared.iter().filter(|it| !it.0.is_external()).map(|it| it.1);
+            self.shares().check_group_quota(target.access.group, 0, on_flash.sum())?;
         }
         let is_overdrawn = self.is_overdraft((source, version), target, added_bytes);
         let source = source.id;
@@ -155,10 +156,16 @@ impl Directory {
                     span = used.chain(&span).cloned().reduce(|a, b| hull(&a, &b));
                     uncounted.insert(id, 0);
                 }
-                Origin { array: source.id, live_bytes: record.live_bytes, cloned_bytes: 0 }
+                Origin {
+                    array: source.id,
+                    live_bytes: record.live_bytes,
+                    cloned_bytes: 0,
+                    source: None,
+                }
             });
             let cloned_bytes = cloned_bytes.max(origin.cloned_bytes);
-            origins.insert(id, Origin { cloned_bytes, ..origin });
+            let source = origin.source.filter(|_| is_countable);
+            origins.insert(id, Origin { cloned_bytes, source, ..origin });
         }
         for (map, span) in source.layers().into_iter().filter_map(|it| Some((it, span.as_ref()?))) {
             map.visit_counted(span, budget, |reference| {
@@ -250,9 +257,10 @@ impl Directory {
             for series in new {
                 let Some(record) = self.series.get(series) else { continue };
                 let (live_bytes, known) = (record.live_bytes, record.sharing.as_ref());
-                let origin = Origin { array: leader, live_bytes, cloned_bytes: live_bytes };
+                let origin =
+                    Origin { array: leader, live_bytes, cloned_bytes: live_bytes, source: None };
                 let origin = known.and_then(|it| it.origin_through(leader)).unwrap_or(origin);
-                self.series.share(series, id, origin, self.version);
+                self.series.share(series, id, Origin { source: None, ..origin }, self.version);
             }
             let mut edit = Edit::new(id, self.version, &mut self.series);
             self.arrays.update(id, |array| {

@@ -22,6 +22,7 @@ use crate::budget::{MERGE_STEPS, NAME_STEPS, RANGE_STEPS, StepBudget};
 use crate::footprint::ENTRY_BYTES;
 use crate::locks::Claim;
 use crate::outcomes::Attempt;
+use crate::rules::shares::Replaced;
 
 impl Directory {
     /// Makes the sources of `moves`, and no other arrays, the lent staging arrays of an open batch. Every
@@ -55,18 +56,26 @@ impl Directory {
                 return Ok(Some(self.merge_to_stage(id, moved.target)));
             }
             let (cutter, appends) = (whole(source), moved.appended_at.is_some());
-            let replaced_bytes = if appends {
-                0
+            let Replaced { freed_bytes, shared_bytes } = if appends {
+                Replaced::default()
             } else if source.spec.bytes() == target.spec.bytes() && !target.is_shared {
-                target.charged_bytes()
+                Replaced { freed_bytes: target.charged_bytes(), shared_bytes: 0 }
             } else {
                 // Too many entries to count must not refuse it. The target's owner then needs more room.
-                self.shares().freed_under(target, &cutter, &counting)
+                self.shares().replaced_under(target, &cutter, &counting)
             };
-            let growth_bytes = i128::from(source.charged_bytes()) - i128::from(replaced_bytes);
+            let growth_bytes = i128::from(source.charged_bytes()) - i128::from(freed_bytes);
             let MovedBytes { source: id, target, .. } = moved;
             lent.push((
-                Staging { id, target, appends, growth_bytes, is_lent: true, written_bytes: 0 },
+                Staging {
+                    id,
+                    target,
+                    appends,
+                    growth_bytes,
+                    is_lent: true,
+                    written_bytes: 0,
+                    shared_bytes,
+                },
                 cutter,
             ));
             entries += source.map.live.entries() as u64;

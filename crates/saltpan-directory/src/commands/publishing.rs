@@ -216,9 +216,10 @@ impl Directory {
         let mut growth = BTreeMap::<u32, i128>::new();
         for staging in stagings {
             let target = self.not_gone(staging.target)?;
-            *growth.entry(target.access.group).or_default() += staging.growth_bytes;
+            *growth.entry(target.access.group).or_default() +=
+                staging.growth_bytes - i128::from(staging.shared_bytes);
             if let Some(lent) = self.arrays.get(staging.id).filter(|_| staging.is_lent) {
-                *growth.entry(lent.access.group).or_default() -= i128::from(lent.charged_bytes());
+                *growth.entry(lent.access.group).or_default() -= i128::from(lent.resident_bytes());
             }
         }
         self.shares().check_growth_of_groups(&growth)

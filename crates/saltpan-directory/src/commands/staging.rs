@@ -34,8 +34,9 @@ struct StagedWrite {
     write: ArrayWrite,
     /// What it adds to the staging array's stored bytes.
     added_bytes: i128,
-    /// The stored bytes of the target that it is the first to cover.
+    /// The stored bytes of the target that it is the first to cover: those that this frees, and the others.
     replaced_bytes: u64,
+    shared_bytes: u64,
 }
 
 impl Directory {
@@ -210,7 +211,8 @@ impl Directory {
         staged.array = id;
         staging.map_or(Ok(()), |it| it.map.charge_for(&staged.pieces, !appends, budget))?;
         let above = staging.map(|staging| &staging.map.live);
-        let (mut added_bytes, mut replaced_bytes, mut counted_steps) = (0, 0, 0);
+        let (mut added_bytes, mut counted_steps) = (0, 0);
+        let (mut replaced_bytes, mut shared_bytes) = (0, 0);
         let pieces = staged.pieces.iter().filter(|piece| piece.source != Source::Hole);
         for tile in pieces.map(|it| grid.tile_of_run(it)).chain(staged.tiles.iter().cloned()) {
             added_bytes += i128::from(Reference::tile(grid, &tile).charged_bytes());
@@ -220,10 +222,10 @@ impl Directory {
                 // Too few, if an earlier part covered a hole here. Then the batch is charged more.
                 // Likewise if it covers too many entries to count, which must not refuse it.
                 let counting = StepBudget::of_steps(COUNTING_STEPS.saturating_sub(counted_steps));
-                replaced_bytes += self
-                    .shares()
-                    .freed_under(target, &tile, &counting)
-                    .saturating_sub(earlier.bytes);
+                let replaced = self.shares().replaced_under(target, &tile, &counting);
+                replaced_bytes += replaced.freed_bytes.saturating_sub(earlier.bytes);
+                let counted_bytes = earlier.bytes.saturating_sub(replaced.freed_bytes);
+                shared_bytes += replaced.shared_bytes.saturating_sub(counted_bytes);
                 counted_steps += counting.used();
             }
         }
@@ -234,6 +236,7 @@ impl Directory {
             write: staged,
             added_bytes,
             replaced_bytes,
+            shared_bytes,
         })
     }
 
@@ -301,6 +304,7 @@ impl Directory {
                     growth_bytes: 0,
                     is_lent: false,
                     written_bytes: 0,
+                    shared_bytes: 0,
                 });
                 self.arrays.insert(staging_array(*staging, target, appends, user, self.version));
             }
@@ -310,13 +314,16 @@ impl Directory {
                     .update(*staging, |it| it.spec.shape[0] = it.spec.rows().saturating_sub(rows));
             }
             appended_at.extend(self.write(write, mosaics));
-            *growth.entry(*staging).or_insert(0) +=
-                staged.added_bytes - i128::from(staged.replaced_bytes);
+            let (growth_bytes, shared_bytes) = growth.entry(*staging).or_insert((0, 0));
+            *growth_bytes += staged.added_bytes - i128::from(staged.replaced_bytes);
+            *shared_bytes += staged.shared_bytes;
         }
         if let Some(batch) = self.batches.get_mut(id) {
             batch.staging.extend(made);
             for staging in &mut batch.staging {
-                staging.growth_bytes += growth.get(&staging.id).unwrap_or(&0);
+                let (growth_bytes, shared_bytes) = growth.get(&staging.id).unwrap_or(&(0, 0));
+                staging.growth_bytes += growth_bytes;
+                staging.shared_bytes += shared_bytes;
             }
             batch.replaced_bytes += replaced_bytes;
             batch.records += 1;

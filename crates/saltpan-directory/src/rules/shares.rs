@@ -11,10 +11,11 @@ use saltpan_proto::directory::{ArrayWrite, Commit};
 use saltpan_proto::share::{FLASH_FACTOR, Limit, USERS_FLASH_PERCENT, is_within_share};
 use saltpan_proto::status::{GroupQuota, UserStatus};
 use saltpan_proto::{
-    Access, Error, Piece, Reason, Result, Series, Size, Source, Tile, TxnId, User, Version,
+    Access, ArrayId, Error, Piece, Reason, Result, Series, SeriesId, Size, Source, Tile, TxnId,
+    User, Version,
 };
 
-use crate::arrays::{Array, Arrays, Epoch};
+use crate::arrays::{Array, Arrays, Epoch, VersionedMap};
 use crate::budget::StepBudget;
 use crate::catalog::Catalog;
 use crate::footprint::{ENTRY_BYTES, weight_of};
@@ -404,8 +405,8 @@ impl Shares<'_> {
             let Access { owner, group, .. } = array.access;
             let is_limited = is_limited(owner);
             if is_limited || self.catalog.group_quotas.contains_key(&group) {
-                let added_bytes = self.growth_bytes(array, writes, budget);
-                *by_group.entry(group).or_default() += added_bytes;
+                let (added_bytes, added_to_group) = self.growth_bytes(array, writes, budget);
+                *by_group.entry(group).or_default() += added_to_group;
                 if is_limited {
                     *by_owner.entry(owner).or_insert(table_bytes.into()) += added_bytes;
                 }
@@ -781,13 +782,13 @@ impl Shares<'_> {
         covered.sum()
     }
 
-    /// How much these writes add to what their array's owner pays for.
+    /// How much these writes add to what their array's owner pays for, and to what its Unix group does.
     fn growth_bytes(
         self,
         array: &Array,
         mut writes: Vec<&ArrayWrite>,
         budget: &StepBudget,
-    ) -> i128 {
+    ) -> (i128, i128) {
         let grid = array.map.live.grid();
         let runs = writes.iter().flat_map(|write| &write.pieces);
         let runs = runs.map(|piece| (piece.source, length(&piece.bytes)));
@@ -797,34 +798,81 @@ impl Shares<'_> {
         let added: i128 = stored.map(|(_, len)| i128::from(len)).sum();
         writes.retain(|write| write.appended_rows.is_none());
         let outline = outline_of_writes(grid, &writes, budget);
-        added - outline.map(|it| i128::from(self.freed_under(array, &it, budget))).sum::<i128>()
+        let replaced = outline.map(|it| self.replaced_under(array, &it, budget));
+        replaced.fold((added, added), |(owners, groups), it| {
+            let (freed, shared) = (i128::from(it.freed_bytes), i128::from(it.shared_bytes));
+            (owners - freed, groups - freed - shared)
+        })
     }
 
-    /// How many bytes an array's owner no longer pays for once a tile of it is overwritten: not those that
-    /// are free, nor those that another array of theirs may have. Too few if the budget runs out.
-    pub fn freed_under(self, array: &Array, tile: &Tile, budget: &StepBudget) -> u64 {
-        let live = &array.map.live;
+    /// What overwriting a tile of an array takes from it. Too little if the budget runs out.
+    pub fn replaced_under(self, array: &Array, tile: &Tile, budget: &StepBudget) -> Replaced {
         if !array.is_shared {
-            return live.under(tile, budget).charged_bytes();
+            let freed_bytes = array.map.live.under(tile, budget).charged_bytes();
+            return Replaced { freed_bytes, shared_bytes: 0 };
         }
-        let mut by_series = BTreeMap::<_, u64>::new();
+        let by_series = series_under([&array.map], tile, budget);
+        let stored_bytes: u64 = by_series.values().sum();
+        let owner_of = |id| self.arrays.get(id).map_or(0, |it| it.access.owner);
+        let is_owners =
+            |id| self.arrays.existing(id).is_ok_and(|it| it.access.owner == array.access.owner);
+        // A clone has its bytes in the same places as its keepers.
+        let mut in_keepers = BTreeMap::new();
+        let mut kept_by = |keeper: ArrayId, id: SeriesId| {
+            let there =
+                in_keepers.entry(keeper).or_insert_with(|| match self.arrays.existing(keeper) {
+                    Ok(it) if it.is_laid_out_like(array) => {
+                        Some(series_under(it.layers(), tile, budget))
+                    }
+                    Ok(_) => None,
+                    Err(_) => Some(BTreeMap::new()),
+                });
+            there.as_ref().map_or(u64::MAX, |it| it.get(&id).copied().unwrap_or(0))
+        };
+        let freed = by_series.into_iter().map_while(|(id, len)| {
+            let Some(sharing) = self.series.get(id).and_then(|it| it.sharing.as_ref()) else {
+                return Some(len);
+            };
+            budget.try_spend(8 * sharing.clones().len() as u64).then_some(())?;
+            let free_bytes = sharing.get(array.id).map_or(0, |clone| {
+                if clone.free_bytes == 0 || clone.free_bytes == clone.live_bytes {
+                    return clone.free_bytes;
+                }
+                let kept =
+                    sharing.keepers_of(clone, owner_of).into_iter().map(|it| kept_by(it, id));
+                clone.free_bytes.min(kept.fold(0, u64::saturating_add))
+            });
+            let own = sharing.relatives_of(array.id).filter(|it| is_owners(it.0));
+            let kept_bytes = own.map(|it| it.1).fold(free_bytes, u64::saturating_add);
+            (!budget.is_spent()).then(|| len.saturating_sub(kept_bytes))
+        });
+        let freed_bytes = freed.sum();
+        Replaced { freed_bytes, shared_bytes: stored_bytes - freed_bytes }
+    }
+}
+
+/// The bytes on flash that a write covers. The array's Unix group has been charged for both kinds.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Replaced {
+    /// Those that its owner no longer has to pay for.
+    pub freed_bytes: u64,
+    /// Those that were free, or that another array of theirs may have.
+    pub shared_bytes: u64,
+}
+
+/// How many bytes of each series on flash some maps have in a tile. Too few if the budget runs out.
+fn series_under<'a>(
+    maps: impl IntoIterator<Item = &'a VersionedMap>,
+    tile: &Tile,
+    budget: &StepBudget,
+) -> BTreeMap<SeriesId, u64> {
+    let mut by_series = BTreeMap::new();
+    for VersionedMap { live, .. } in maps {
         for (part, _) in live.parts_under(tile, budget) {
             if let Some(id) = part.source.series().filter(|it| !it.is_external()) {
                 *by_series.entry(id).or_default() += live.grid().len(&part);
             }
         }
-        let is_owners =
-            |id| self.arrays.existing(id).is_ok_and(|it| it.access.owner == array.access.owner);
-        let freed = by_series.into_iter().map_while(|(id, len)| {
-            let Some(sharing) = self.series.get(id).and_then(|it| it.sharing.as_ref()) else {
-                return Some(len);
-            };
-            budget.try_spend(8 * sharing.clones().len() as u64).then(|| {
-                let own = sharing.relatives_of(array.id).filter(|it| is_owners(it.0));
-                let free_bytes = sharing.get(array.id).map_or(0, |it| it.free_bytes);
-                len.saturating_sub(own.map(|it| it.1).fold(free_bytes, u64::saturating_add))
-            })
-        });
-        freed.sum()
     }
+    by_series
 }

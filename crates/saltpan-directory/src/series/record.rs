@@ -117,12 +117,14 @@ impl Record {
         } else if self.is_original(array) {
             return len;
         }
-        let mut sharing = self.sharing.as_deref().cloned().unwrap_or_default();
+        let mut sharing = self.sharing.as_deref().cloned().unwrap_or(Sharing::new(self.owner));
         let mut freed_bytes = 0;
         sharing.settle(self.unclaimed_bytes(), &owner_of, |_, _| ());
         sharing.add(array, origin, Version(u64::MAX));
         sharing.refer(array, len);
-        sharing.settle(self.unclaimed_bytes(), &owner_of, |_, change| freed_bytes += change);
+        sharing.settle(self.unclaimed_bytes(), &owner_of, |changed, change| {
+            freed_bytes += if owner_of(changed) == owner_of(array) { change } else { 0 };
+        });
         len.saturating_add_signed(-freed_bytes)
     }
 

@@ -1,8 +1,9 @@
 //! The clones that map a series, and how much of it their owners pay for.
 //!
-//! A clone's bytes are free while its *origin*, the array that they were written for, maps them too. Of
-//! those that the origin has given up, each user pays once, however many of their clones have them. So
-//! nobody's charge depends on another user's clones.
+//! A clone's bytes are free while one of its *keepers* maps them too. Those are its *origin*, the array
+//! that they were written for; the clone that it was made from, if any; and the writer's own clone, which
+//! is what a restore leaves in the origin's place. For the rest each user pays once, however many of their
+//! clones have them. The writer's clones have no keeper but the origin, so no two keep each other.
 //!
 //! Bytes are counted, and not told apart. What both sides have overwritten is therefore taken to be
 //! still kept, until its extent is freed.
@@ -20,6 +21,8 @@ pub(crate) struct Origin {
     pub live_bytes: u64,
     /// At least as many as it mapped at the version that is cloned.
     pub cloned_bytes: u64,
+    /// The clone that the bytes are taken from, with the same figure for it, if that is known.
+    pub source: Option<(ArrayId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +38,9 @@ pub(crate) struct CloneUse {
     pub free_bytes: u64,
     /// Of a user's clones the oldest pay, so that a new one changes no other's charge.
     pub born: Version,
+    /// See [`Origin::source`].
+    #[serde(default)]
+    source: Option<(ArrayId, u64)>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,15 +83,21 @@ impl Sharing {
     /// The origin of a clone of `source`, if that is a clone or has one already. A clone of a clone has
     /// the same origin, so the one in between may go.
     pub fn origin_through(&self, source: ArrayId) -> Option<Origin> {
-        let (array, cloned_bytes) =
-            self.get(source).map_or((source, 0), |it| (it.origin, it.cloned_bytes));
+        let clone = self.get(source);
+        let (array, cloned_bytes) = clone.map_or((source, 0), |it| (it.origin, it.cloned_bytes));
         let live_bytes = self.live_in_origin(array)?;
-        Some(Origin { array, live_bytes, cloned_bytes: cloned_bytes.max(live_bytes) })
+        let source = clone.map(|it| (source, it.live_bytes));
+        Some(Origin { array, live_bytes, cloned_bytes: cloned_bytes.max(live_bytes), source })
     }
 
     /// Says whether the clone is new.
     pub fn add(&mut self, array: ArrayId, origin: Origin, born: Version) -> bool {
-        let cloned_bytes = origin.cloned_bytes;
+        let (cloned_bytes, source) =
+            (origin.cloned_bytes, origin.source.filter(|it| it.0 != array));
+        // Once it has taken more bytes, its count no longer says what it has given up.
+        for clone in &mut self.clones {
+            clone.source.take_if(|it| it.0 == array);
+        }
         match self.position(array) {
             Ok(at) => {
                 let known = &mut self.clones[at];
@@ -93,6 +105,8 @@ impl Sharing {
                 let is_mixed = known.origin != origin.array;
                 let cloned_bytes = if is_mixed { u64::MAX } else { cloned_bytes };
                 known.cloned_bytes = known.cloned_bytes.max(cloned_bytes);
+                let both = known.source.zip(source).filter(|(old, new)| old.0 == new.0);
+                known.source = both.map(|(old, new)| old.max(new));
                 false
             }
             Err(at) => {
@@ -100,8 +114,8 @@ impl Sharing {
                     self.origins.reserve_exact(1);
                     self.origins.push((origin.array, origin.live_bytes));
                 }
-                let new =
-                    CloneUse { array, origin: origin.array, cloned_bytes, born, ..<_>::default() };
+                let origin = origin.array;
+                let new = CloneUse { array, origin, cloned_bytes, born, source, ..<_>::default() };
                 self.clones.reserve_exact(1);
                 self.clones.insert(at, new);
                 true
@@ -119,6 +133,7 @@ impl Sharing {
         (clone.kept_bytes, self.live_bytes) = (clone.kept_bytes + len, self.live_bytes + len);
         clone.live_bytes += len;
         clone.cloned_bytes = clone.cloned_bytes.max(clone.live_bytes);
+        clone.source.iter_mut().for_each(|it| it.1 = it.1.max(clone.live_bytes));
         Some(clone.live_bytes - len)
     }
 
@@ -155,6 +170,40 @@ impl Sharing {
         unused
     }
 
+    /// For each origin, the one of the writer's clones that maps the most.
+    fn heirs(&self, owner_of: impl Fn(ArrayId) -> u32) -> BTreeMap<ArrayId, &CloneUse> {
+        let mut heirs = BTreeMap::new();
+        for clone in self.clones.iter().filter(|it| owner_of(it.array) == self.writer) {
+            let heir = heirs.entry(clone.origin).or_insert(clone);
+            if clone.live_bytes > heir.live_bytes {
+                *heir = clone;
+            }
+        }
+        heirs
+    }
+
+    /// The keepers of a colleague's clone besides its origin, each with the most of its bytes that it lacks.
+    fn other_keepers<'a>(
+        &'a self,
+        clone: &CloneUse,
+        heirs: &BTreeMap<ArrayId, &'a CloneUse>,
+    ) -> impl Iterator<Item = (ArrayId, u64)> {
+        let source = clone.source.and_then(|(id, bytes)| Some((self.get(id)?, bytes)));
+        let heir =
+            heirs.get(&clone.origin).map(|&it| (it, it.cloned_bytes.max(clone.cloned_bytes)));
+        let both = source.into_iter().chain(heir);
+        both.map(|(keeper, bytes)| (keeper.array, bytes.saturating_sub(keeper.live_bytes)))
+    }
+
+    /// The arrays through which a clone may have free bytes.
+    pub fn keepers_of(&self, clone: &CloneUse, owner_of: impl Fn(ArrayId) -> u32) -> Vec<ArrayId> {
+        let mut keepers = vec![clone.origin];
+        if owner_of(clone.array) != self.writer {
+            keepers.extend(self.other_keepers(clone, &self.heirs(owner_of)).map(|it| it.0));
+        }
+        keepers
+    }
+
     /// Works out anew which bytes are free, and reports each clone's change. The series has
     /// `unclaimed_bytes` on flash that the newest version of no original maps.
     pub fn settle(
@@ -167,12 +216,14 @@ impl Sharing {
             let live_bytes = self.live_in_origin(clone.origin).unwrap_or(0);
             clone.cloned_bytes.saturating_sub(live_bytes).min(unclaimed_bytes)
         };
-        let mut to_pay: BTreeMap<(u32, ArrayId), u64> = BTreeMap::new();
+        let (mut to_pay, mut heirs) = (BTreeMap::<(u32, ArrayId), u64>::new(), None);
         let payers = Vec::from_iter(self.clones.iter().map(|clone| {
             let bytes = Some(given_up(clone)).filter(|&it| it > 0 && clone.live_bytes > 0)?;
             let payer = (owner_of(clone.array), clone.origin);
             to_pay.entry(payer).and_modify(|it| *it = bytes.max(*it)).or_insert(bytes);
-            Some((payer, bytes))
+            let heirs = heirs.get_or_insert_with(|| self.heirs(&owner_of));
+            let keepers = self.other_keepers(clone, heirs).filter(|_| payer.0 != self.writer);
+            Some((payer, keepers.map(|it| it.1).fold(bytes, u64::min)))
         }));
         let mut in_turn = Vec::from_iter(self.clones.iter_mut().zip(payers));
         if !to_pay.is_empty() {

@@ -107,9 +107,11 @@ fn a_clone_costs_what_it_writes_and_what_only_clones_keep() {
 
 #[test]
 fn any_number_share_and_each_user_pays_once() {
-    let (mut pool, mut source) = with_source();
+    let (mut pool, source) = with_source();
+    let mut last = [source; 2];
     for number in 0..300 {
-        source = clone_as(&mut pool, 7 + number % 2, source, &number.to_string(), 1000).unwrap();
+        let source = &mut last[number as usize % 2];
+        *source = clone_as(&mut pool, 7 + number % 2, *source, &number.to_string(), 1000).unwrap();
     }
     assert_eq!([7, 8].map(|uid| bytes_of(&pool, uid)), [(0, 150_000); 2]);
     for name in ["source", "0", "1"] {
@@ -118,6 +120,52 @@ fn any_number_share_and_each_user_pays_once() {
     }
     pool.restore();
     assert_eq!(pool.status().extents, 1);
+}
+
+#[test]
+fn a_clone_is_free_while_what_replaced_its_source_has_the_bytes() {
+    let (mut pool, source) = with_source();
+    set_quota(&mut pool, 7, 10);
+    clone_as(&mut pool, 7, source, "before", 1000).unwrap();
+    let restored = clone_as(&mut pool, 1, source, "restored", 1000).unwrap();
+    delete(&mut pool, "source");
+    assert_eq!([1, 7].map(|uid| bytes_of(&pool, uid)), [(1000, 0), (0, 1000)]);
+    delete(&mut pool, "before");
+    write_as(&mut pool, 1, restored, 0..400).unwrap();
+    clone_as(&mut pool, 7, restored, "after", 1000).unwrap();
+    pool.restore();
+    assert_eq!(bytes_of(&pool, 7), (0, 1000));
+    write_as(&mut pool, 1, restored, 900..1000).unwrap();
+    assert_eq!(bytes_of(&pool, 7), (100, 900));
+}
+
+#[test]
+fn a_clone_of_a_clone_is_free_while_that_has_the_bytes_but_no_two_keep_each_other() {
+    let (mut pool, source) = with_source();
+    let first = clone_as(&mut pool, 7, source, "first", 1000).unwrap();
+    delete(&mut pool, "source");
+    set_quota(&mut pool, 8, 10);
+    let second = clone_as(&mut pool, 8, first, "second", 1000).unwrap();
+    assert_eq!([7, 8].map(|uid| bytes_of(&pool, uid)), [(1000, 0), (0, 1000)]);
+    set_quota(&mut pool, 1, 10);
+    assert!(is_refused(clone_as(&mut pool, 1, second, "back", 1000), &ErrorKind::NoSpace));
+    delete(&mut pool, "first");
+    assert_eq!(bytes_of(&pool, 8), (1000, 0));
+}
+
+#[test]
+fn over_their_quota_a_user_overwrites_just_what_they_pay_for() {
+    let (mut pool, source) = with_source();
+    set_quota(&mut pool, 7, 200);
+    let clone = clone_as(&mut pool, 7, source, "clone", 1000).unwrap();
+    pool.write(source, 0..500);
+    for bytes in [500..600, 499..501] {
+        assert!(is_refused(write_as(&mut pool, 7, clone, bytes), &ErrorKind::NoSpace));
+    }
+    write_as(&mut pool, 7, clone, 0..100).unwrap();
+    assert_eq!(bytes_of(&pool, 7).0, 600, "what both have overwritten is still in its extent");
+    assert!(is_refused(write_as(&mut pool, 7, clone, 0..501), &ErrorKind::NoSpace));
+    write_as(&mut pool, 7, clone, 0..500).unwrap();
 }
 
 #[test]
@@ -282,17 +330,20 @@ struct Modelled {
     id: ArrayId,
     name: String,
     uid: u32,
+    source: Option<ArrayId>,
     writes: Vec<Option<(ArrayId, usize)>>,
 }
 
-/// The bytes that a user's arrays have written, or keep although their writers have given them up.
-fn least_due(arrays: &[Modelled], uid: u32) -> u64 {
-    let by_id = BTreeMap::from_iter(arrays.iter().map(|it| (it.id, it)));
+/// The bytes that a user's arrays have written, or keep although neither their writers, those writers'
+/// owners nor their sources do.
+fn least_due(arrays: &[Modelled], uid: u32, writers: &BTreeMap<ArrayId, u32>) -> u64 {
     let own = arrays.iter().filter(|it| it.uid == uid);
-    let bytes = own.flat_map(|it| it.writes.iter().enumerate());
-    let due = bytes.filter_map(|(at, &write)| {
-        let writer = by_id.get(&write?.0).filter(|it| it.writes[at] == write);
-        writer.is_none_or(|it| it.uid == uid).then_some((at, write))
+    let bytes = own.flat_map(|it| it.writes.iter().enumerate().map(move |byte| (it, byte)));
+    let due = bytes.filter_map(|(array, (at, &write))| {
+        let writer = writers[&write?.0];
+        let mut others = arrays.iter().filter(|it| it.writes[at] == write);
+        let is_kept = others.any(|it| it.uid == writer || Some(it.id) == array.source);
+        (writer == uid || !is_kept).then_some((at, write))
     });
     BTreeSet::from_iter(due).len() as u64
 }
@@ -304,7 +355,8 @@ proptest! {
         let (mut pool, mut alone) = (Pool::new(3), Pool::new(3));
         let [id, alone_id] = [&mut pool, &mut alone].map(|it| create_as(it, 1, "first", LEN));
         let writes = vec![None; LEN as usize];
-        let mut arrays = vec![Modelled { id, name: "first".into(), uid: 1, writes }];
+        let mut arrays = vec![Modelled { id, name: "first".into(), uid: 1, source: None, writes }];
+        let mut writers = BTreeMap::from([(id, 1)]);
         for (number, step) in steps.into_iter().enumerate() {
             let count = arrays.len();
             match step {
@@ -320,7 +372,9 @@ proptest! {
                 Step::Clone(at, uid) => {
                     let (source, name) = (&arrays[at % count], number.to_string());
                     let id = clone_as(&mut pool, uid, source.id, &name, LEN).unwrap();
-                    arrays.push(Modelled { id, name, uid, writes: source.writes.clone() });
+                    let (writes, source) = (source.writes.clone(), Some(source.id));
+                    arrays.push(Modelled { id, name, uid, source, writes });
+                    writers.insert(id, uid);
                 }
                 Step::Delete(at) => {
                     let array = arrays.remove(at % count);
@@ -337,8 +391,11 @@ proptest! {
                 let own = arrays.iter().filter(|it| it.uid == uid);
                 let written = own.flat_map(|it| it.writes.iter().flatten()).count() as u64;
                 let (paid, shared) = bytes_of(&pool, uid);
-                prop_assert!(paid >= least_due(&arrays, uid) && paid + shared == written);
+                prop_assert!(paid >= least_due(&arrays, uid, &writers) && paid + shared == written);
             }
+            let all = arrays.iter().flat_map(|it| it.writes.iter().enumerate());
+            let distinct = BTreeSet::from_iter(all.filter(|it| it.1.is_some())).len() as u64;
+            prop_assert!((1..4).map(|uid| bytes_of(&pool, uid).0).sum::<u64>() >= distinct);
         }
         arrays.iter().for_each(|it| delete(&mut pool, &it.name));
         prop_assert_eq!((pool.directory.footprint_bytes(), pool.status().users.len()), (0, 0));

@@ -16,9 +16,8 @@ struct Flow {
     /// What the group is charged for more, and for less.
     added_bytes: u64,
     freed_bytes: u64,
-    /// Of the arrays that it has in sight from now on: what they cost, and what else they may come to.
+    /// What the arrays cost that it has in sight from now on.
     shown_bytes: u64,
-    shared_bytes: u64,
     /// What those cost that it no longer has in sight.
     replaced_bytes: u64,
 }
@@ -35,7 +34,7 @@ impl Draft<'_> {
         self.budget.spend(quotas.len() as u64 * KEY_STEPS)?;
         for array in edited().take_while(|_| !quotas.is_empty()) {
             let (old, new, bytes) =
-                (array.access.group, self.access(array.id).group, array.charged_bytes());
+                (array.access.group, self.access(array.id).group, array.resident_bytes());
             if old != new {
                 flows.entry(new).or_default().added_bytes += bytes;
                 let left = flows.entry(old).or_default();
@@ -61,8 +60,7 @@ impl Draft<'_> {
         }
         for array in shown.iter().filter_map(|&id| arrays.get(id)) {
             let flow = flows.entry(self.access(array.id).group).or_default();
-            flow.shown_bytes += array.charged_bytes();
-            flow.shared_bytes += array.shared_bytes();
+            flow.shown_bytes += array.resident_bytes();
         }
         // A revision that only deletes must never be refused, however much that is.
         let deleted = self.plan.deleted.iter().take_while(|_| !shown.is_empty());
@@ -70,15 +68,13 @@ impl Draft<'_> {
             self.budget.spend(VISIT_STEPS / 2)?;
             let Some(array) = arrays.get(visit.id) else { continue };
             let (flow, bytes) =
-                (flows.entry(array.access.group).or_default(), array.charged_bytes());
+                (flows.entry(array.access.group).or_default(), array.resident_bytes());
             flow.freed_bytes += bytes;
             flow.replaced_bytes += if before.is_visible(array.id) { bytes } else { 0 };
         }
-        flows.retain(|_, it| it.shown_bytes + it.shared_bytes > it.replaced_bytes);
+        flows.retain(|_, it| it.shown_bytes > it.replaced_bytes);
         flows.into_iter().try_for_each(|(gid, it)| {
-            // What a clone shares with the array that it replaces is about to be charged.
-            let added_bytes = it.added_bytes + it.shared_bytes.min(it.replaced_bytes);
-            self.directory.shares().check_group_quota(gid, it.freed_bytes, added_bytes)
+            self.directory.shares().check_group_quota(gid, it.freed_bytes, it.added_bytes)
         })
     }
 }
