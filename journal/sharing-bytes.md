@@ -104,6 +104,6 @@ So where a series is partly free, the check now looks under the write in their m
 - A backup holds clones in full, and says so. To keep the sharing, its manifest would have to name ranges of other files.
 - A `cp` whose source is compacted between the listing and the `Reflink` shares the old fragments, and pays for them.
 - A snapshot of a clone is charged for the bytes that the clone overwrites, even if the origin still has them.
-- A group's quota counts a restore's hidden copies beside the arrays that they replace, so a write to a group that is over half full can be refused while one runs.
+- A group's quota counts a restore's hidden copies beside the arrays that they replace, so a write to a group that is over half full can be refused while one runs (GRQ1).
 - Group quotas are in neither the simulation nor the recorded check.
 - `Pool.clone` imports `housekeeping` when it is called, because that package is built on `Pool`.

@@ -7,7 +7,7 @@ import pytest
 import xarray as xr
 
 import saltpan
-from saltpan.housekeeping import restore_snapshot
+from saltpan.housekeeping import _restore, restore_snapshot
 from saltpan.transfer import import_dataset
 from saltpan.xarray import write_dataset
 from security.test_strangers import be  # noqa: F401
@@ -140,6 +140,21 @@ def test_a_clone_outside_its_folder_takes_none_of_it(project):
         alice.open("project/a")[: 3 * MIB] = noise(2, 3 * MIB)
         alice.open("project/a")[3 * MIB : 4 * MIB] = noise(3, MIB)
     assert stored_mib(project) == 4
+
+
+@pytest.mark.open_bug("GRQ1", raises=saltpan.NoSpace)
+def test_a_restore_that_adds_nothing_stops_no_write_meanwhile(project, pool, monkeypatch):
+    pool.create_snapshot("before")
+    commit = _restore._commit
+    with acting(project, ALICE) as alice:
+        other = alice.create("project/b", MIB, "u1")
+
+        def write_first(*args):
+            other[:] = noise(2, MIB)
+            commit(*args)
+
+        monkeypatch.setattr(_restore, "_commit", write_first)
+        restore_snapshot(alice, "before", "project/a")
 
 
 def test_only_an_operator_sets_it_and_it_outlasts_a_restart(start_pool):
