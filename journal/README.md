@@ -166,6 +166,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [audit-0.3](audit-0.3.md) | What did an independent search for wrong answers find before 0.3, and what did it not reach? |
 | [datasets](datasets.md) | How do netCDF, Zarr and xarray map onto arrays? |
 | [archiving](archiving.md) | How do cold arrays leave the flash, and when may their store be deleted? |
+| [last-copies](last-copies.md) | What guards a file or a store that is the only copy? |
 | [external-extents](external-extents.md) | How are netCDF and Zarr files read where they lie? |
 | [s3](s3.md) | How do nodes and commands read and write S3? |
 | [files-as-boxes](files-as-boxes.md) | How does import take tiles, files for each variable, ensembles and restarts? |

@@ -13,7 +13,7 @@ import zarr
 import saltpan
 from archives.sources import DIMS, SHAPE, assert_in_place, field, write_netcdf, write_steps
 from s3.server import BUCKET, KEY_ID, SECRET, Request, refusal, relaying
-from saltpan.transfer import import_files, stage
+from saltpan.transfer import export_dataset, import_files, stage
 from standins import wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:only you may read")
@@ -253,3 +253,9 @@ def test_bad_settings_are_refused_and_not_repeated(stand_ins, options, problem):
     said = stand_ins.command("up", "--archive", options[0], *settings, check=False).stderr
     assert problem in said
     assert "hush" not in said
+
+
+def test_ark4_an_export_does_not_replace_the_object_that_it_rests_on(pool, indexed):
+    with pytest.raises(FileExistsError, match="read in place"):
+        export_dataset(pool, "d", indexed, overwrite=True)
+    assert_in_place(pool.open("d/temp"), field())

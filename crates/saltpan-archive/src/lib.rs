@@ -1,6 +1,7 @@
 //! Reading chunks of netCDF and Zarr files where they lie, outside the pool.
 //!
 //! - `folder`: reaching a file under an archive's folder without following a link.
+//! - `identity`: telling that folder from an empty mount point.
 //! - `permission`: whether a user may read it.
 //! - `stores`: writing and deleting the pool's own stores in such a folder.
 //! - `bucket`: all that for a prefix on S3.
@@ -12,6 +13,7 @@
 pub mod bucket;
 pub mod codecs;
 mod folder;
+mod identity;
 mod permission;
 mod stores;
 
@@ -65,15 +67,17 @@ struct Archive {
 }
 
 impl Archives {
-    /// Each has its name. Nothing is opened yet, so a node starts although one is down.
-    pub fn new(places: impl IntoIterator<Item = (String, Place)>) -> Self {
+    /// Each has its name. It waits for none, so a node starts although one is down. The node keeps a small
+    /// file for each in its own folder `notes`.
+    pub fn new(places: impl IntoIterator<Item = (String, Place)>, notes: &Path) -> Self {
         let (mut folders, mut buckets) = (BTreeMap::new(), BTreeMap::new());
         for (name, place) in places {
             match place {
                 Place::Folder(root) => {
-                    let (folder, calls) =
-                        (Folder::new(name.clone(), root), Semaphore::new(CALLS_AT_ONCE));
-                    folders.insert(name, Archive { folder: folder.into(), calls: calls.into() });
+                    let folder = Arc::new(Folder::new(name.clone(), root, notes));
+                    let (seen, calls) = (folder.clone(), Semaphore::new(CALLS_AT_ONCE));
+                    std::thread::spawn(move || seen.look());
+                    folders.insert(name, Archive { folder, calls: calls.into() });
                 }
                 Place::Bucket(bucket) => drop(buckets.insert(name, bucket)),
             }
@@ -137,10 +141,10 @@ impl Archives {
         &self,
         (name, path): (&str, &str),
         extra_s: u64,
-        call: impl FnOnce(&Path, &str) -> io::Result<T> + Send + 'static,
+        call: impl FnOnce(&Folder, &str) -> io::Result<T> + Send + 'static,
     ) -> Result<T> {
         let (archive, owned) = (self.named(name)?, path.to_owned());
-        let done = archive.call(extra_s, move |folder| call(folder.root(), &owned)).await;
+        let done = archive.call(extra_s, move |folder| call(folder, &owned)).await;
         done.map_err(Error::unavailable)?.map_err(|error| {
             let why = format!("{path:?}, in archive {}: {error}", archive.folder);
             match error.kind() {
@@ -228,14 +232,34 @@ impl saltpan_runtime::Archives for Archives {
         self.folders.keys().chain(self.buckets.keys()).cloned().collect()
     }
 
+    async fn locate(&self, paths: &[String]) -> Result<Vec<(String, String)>> {
+        let mut found = Vec::new();
+        for (name, bucket) in &self.buckets {
+            let keys = paths.iter().filter_map(|it| bucket.inside(it));
+            found.extend(keys.map(|key| (name.clone(), key.into())));
+        }
+        for (name, archive) in &self.folders {
+            let asked = paths.to_vec();
+            match archive.call(0, move |folder| folder.inside(&asked)).await {
+                Ok(inside) => found.extend(inside.into_iter().map(|it| (name.clone(), it))),
+                Err(why) if paths.iter().any(|it| archive.folder.seems_to_have(it.as_ref())) => {
+                    return Err(Error::unavailable(why));
+                }
+                // The caller can reach its paths, so they are not in one that hangs.
+                Err(_) => {}
+            }
+        }
+        Ok(found)
+    }
+
     async fn prepare(&self, user: &User, archive: &str) -> Result<ArchiveRoot> {
         if let Some(bucket) = self.buckets.get(archive) {
             return bucket.prepare(user).await;
         }
-        self.in_folder((archive, "."), 0, |root, _| {
+        self.in_folder((archive, "."), 0, |folder, _| {
             Ok(ArchiveRoot {
-                url: root.display().to_string(),
-                archive_inode: root.metadata()?.ino(),
+                url: folder.root().display().to_string(),
+                archive_inode: folder.root().metadata()?.ino(),
             })
         })
         .await
@@ -252,21 +276,26 @@ impl saltpan_runtime::Archives for Archives {
             return bucket.put(path, bytes).await;
         }
         let extra_s = SYNC_WITHIN_S + bytes.len() as u64 / LEAST_BYTES_PER_S;
-        self.in_folder((archive, path), extra_s, move |root, path| stores::put(root, path, &bytes))
-            .await
+        self.in_folder((archive, path), extra_s, move |it, path| {
+            stores::put(it.root(), &it.identity, path, &bytes)
+        })
+        .await
     }
 
     async fn list(&self, archive: &str, folder: &str) -> Result<Vec<String>> {
         if let Some(bucket) = self.buckets.get(archive) {
             return bucket.list(folder).await;
         }
-        self.in_folder((archive, folder), 0, stores::list).await
+        self.in_folder((archive, folder), 0, |it, path| stores::list(it.root(), path)).await
     }
 
     async fn delete(&self, archive: &str, folder: &str) -> Result<()> {
         if let Some(bucket) = self.buckets.get(archive) {
             return bucket.delete(folder).await;
         }
-        self.in_folder((archive, folder), DELETE_WITHIN_S, stores::delete).await
+        self.in_folder((archive, folder), DELETE_WITHIN_S, |it, path| {
+            stores::delete(it.root(), path)
+        })
+        .await
     }
 }

@@ -11,12 +11,14 @@ use std::path::Path;
 use rustix::fs::{Advice, AtFlags, Dir, Mode, OFlags};
 use rustix::io::Errno;
 
+use crate::identity::Identity;
+
 const FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
 /// Writes a new file, and syncs it and every folder above it.
-pub(crate) fn put(root: &Path, path: &str, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn put(root: &Path, identity: &Identity, path: &str, bytes: &[u8]) -> io::Result<()> {
     let (parent, name) = split(path)?;
-    let folder = descend(root, parent, true)?;
+    let folder = descend(root, parent, Some(identity))?;
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     let mut file = File::from(rustix::fs::openat(&folder, name, flags, Mode::RUSR)?);
     file.write_all(bytes)?;
@@ -27,12 +29,12 @@ pub(crate) fn put(root: &Path, path: &str, bytes: &[u8]) -> io::Result<()> {
 }
 
 pub(crate) fn list(root: &Path, folder: &str) -> io::Result<Vec<String>> {
-    unless_gone(descend(root, folder, false).and_then(|folder| names_in(&folder)))
+    unless_gone(descend(root, folder, None).and_then(|folder| names_in(&folder)))
 }
 
 pub(crate) fn delete(root: &Path, folder: &str) -> io::Result<()> {
     let (parent, name) = split(folder)?;
-    unless_gone(descend(root, parent, false).and_then(|parent| remove(&parent, name)))
+    unless_gone(descend(root, parent, None).and_then(|parent| remove(&parent, name)))
 }
 
 fn remove(parent: &OwnedFd, name: &str) -> io::Result<()> {
@@ -55,15 +57,20 @@ fn names_in(folder: &OwnedFd) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
-/// Opens a folder whose path starts with the private one. If it `makes` those that are missing, it also
-/// syncs each one's parent, since another thread may have made it and not synced that yet.
-fn descend(root: &Path, path: &str, makes: bool) -> io::Result<OwnedFd> {
+/// Opens a folder whose path starts with the private one. With the archive's `identity` it makes those that
+/// are missing, and syncs each one's parent, since another thread may have made it and not synced that yet.
+fn descend(root: &Path, path: &str, identity: Option<&Identity>) -> io::Result<OwnedFd> {
+    let makes = identity.is_some();
     // An archive that is only read need not let the nodes list it.
     let flags = if makes { FOLDER } else { FOLDER | OFlags::PATH };
     let mut folder = rustix::fs::open(root, flags, Mode::empty())?;
     for (depth, name) in path.split('/').enumerate() {
         let open = || rustix::fs::openat(&folder, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
-        let next = match plain(name).map(|_| open())? {
+        let opened = plain(name).map(|_| open())?;
+        if let (0, Some(identity), Err(Errno::NOENT)) = (depth, identity, &opened) {
+            check_mounted(&folder, identity, name)?;
+        }
+        let next = match opened {
             Err(Errno::NOENT) if makes => match rustix::fs::mkdirat(&folder, name, Mode::RWXU) {
                 Ok(()) | Err(Errno::EXIST) => open()?,
                 Err(errno) => return Err(errno.into()),
@@ -72,6 +79,7 @@ fn descend(root: &Path, path: &str, makes: bool) -> io::Result<OwnedFd> {
         };
         if depth == 0 {
             check_private(&next, name)?;
+            identity.map_or(Ok(()), |it| it.adopt(rustix::fs::fstat(&folder)?.st_ino))?;
         }
         if makes {
             rustix::fs::fsync(&folder)?;
@@ -79,6 +87,17 @@ fn descend(root: &Path, path: &str, makes: bool) -> io::Result<OwnedFd> {
         folder = next;
     }
     Ok(folder)
+}
+
+/// What is written under an empty mount point is hidden once the archive is back.
+fn check_mounted(root: &OwnedFd, identity: &Identity, private: &str) -> io::Result<()> {
+    if identity.recognises(rustix::fs::fstat(root)?.st_ino)? {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "another folder is in the archive's place; is it mounted? If this one is to be the archive, \
+         the user who runs the nodes must run `mkdir -m 700 {private}` in it"
+    )))
 }
 
 fn check_private(folder: &OwnedFd, name: &str) -> io::Result<()> {

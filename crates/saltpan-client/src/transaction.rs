@@ -259,14 +259,25 @@ impl Transaction {
     }
 
     /// Counts the committed bytes that lie in files, among some of a range's. If it `fetches`, the
-    /// nodes also decode them and keep them on flash.
+    /// nodes also decode them and keep them on flash. With paths `under`, it only counts what lies there.
     #[doc(hidden)]
-    pub fn stage(&self, range: usize, packed: Range<u64>, fetches: bool) -> Result<Staged> {
+    pub fn stage(
+        &self,
+        range: usize,
+        packed: Range<u64>,
+        fetches: bool,
+        under: &[String],
+    ) -> Result<Staged> {
         let open = self.open()?;
         open.reading(open.range(range, packed.end, 0)?, |range, _| {
             let (mut all, mut from) = (Staged::default(), packed.start);
             while from < packed.end {
-                let call = Call::Stage { range: range.name(), packed: from..packed.end, fetches };
+                let call = Call::Stage {
+                    range: range.name(),
+                    packed: from..packed.end,
+                    fetches,
+                    under: under.into(),
+                };
                 match range.txn.link.call(call, WaitLimit::interruptible(None))? {
                     Reply::Staged { staged, until } if until > from => {
                         (all, from) = (all + staged, until)

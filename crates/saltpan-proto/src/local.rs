@@ -346,7 +346,14 @@ pub enum Call {
     /// transaction can go on.
     StoreExternal { range: RangeRef, start: u64, table: Box<ChunkTable>, sample: Option<Sample> },
     /// Counts the committed bytes that lie in files, and if it `fetches` stages them. Answers `Staged`.
-    Stage { range: RangeRef, packed: Range<u64>, fetches: bool },
+    /// With paths or URLs `under`, it only counts, and only what lies in those files or folders.
+    Stage {
+        range: RangeRef,
+        packed: Range<u64>,
+        fetches: bool,
+        #[serde(default)]
+        under: Vec<String>,
+    },
     /// Like `Pin`, for a view that will not keep the block. If the cache could not keep it decoded
     /// either, it is decoded into a slot that is used again as soon as it is unpinned.
     PinPassing { range: RangeRef, block: u64, need: Need },

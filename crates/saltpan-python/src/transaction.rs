@@ -158,15 +158,18 @@ impl Transaction {
         waiting(py, || self.inner.write_external(range, start, table, sample))
     }
 
-    /// How many of these bytes lie in files, and how many of those are staged now.
+    /// How many of these bytes lie in files, and how many of those are staged now. With paths `under`,
+    /// only the files there count.
+    #[pyo3(signature = (range, packed, fetches, under = Vec::new()))]
     fn stage(
         &self,
         py: Python<'_>,
         range: usize,
         packed: (u64, u64),
         fetches: bool,
+        under: Vec<String>,
     ) -> PyResult<(u64, u64)> {
-        let staged = waiting(py, || self.inner.stage(range, packed.0..packed.1, fetches))?;
+        let staged = waiting(py, || self.inner.stage(range, packed.0..packed.1, fetches, &under))?;
         Ok((staged.external_bytes, staged.staged_bytes))
     }
 

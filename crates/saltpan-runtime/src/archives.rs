@@ -19,6 +19,10 @@ pub trait Archives: Send + Sync + 'static {
     /// The name of each archive.
     fn names(&self) -> Vec<String>;
 
+    /// For those of these paths or URLs that lie in archives: the archive's name, and the path that a
+    /// stored table would have. The paths are absolute, and have no link.
+    async fn locate(&self, paths: &[String]) -> Result<Vec<(String, String)>>;
+
     /// Checks that `user` may send arrays to an archive.
     async fn prepare(&self, user: &User, archive: &str) -> Result<ArchiveRoot>;
 

@@ -89,15 +89,19 @@ class Arrangement:
                 -self.sources[it[0]].forms[path].coding.dtype.itemsize * is_fixed for it in sets
             ]
             kinds = tuple((rank - min(ranks), it[0]) for rank, it in zip(ranks, sets, strict=True))
-            families[tuple(joined[path]), is_grid, kinds].append(path)
+            families[tuple(joined[path]), is_grid, kinds, path in self.sources[0].stale].append(
+                path
+            )
         named = self.axes[self.lead].ranks if self.lead else {}
-        for (dims, is_grid, kinds), paths in families.items():
+        for (dims, is_grid, kinds, is_stale), paths in families.items():
             sets = self.holders[paths[0]]
             rank = {n: kind[0] for kind, it in zip(kinds, sets, strict=True) for n in it}
             is_reversed = self.rules.overlap == "last" and (self.lead in dims or not is_grid)
             order = sorted(
                 rank, key=lambda n: (not self.sources[n].is_stored, rank[n], named.get(n, 0), n)
             )
+            if is_stale and not is_reversed:
+                order = [*order[1:], order[0]]  # The stored dataset gives way.
             pieces = self._pieces(paths, dims, order, -1 if is_reversed else 1)
             lengths = {dim: self.axes[dim].length for dim in dims}
             yield Cover(paths, lengths, [*pieces], is_grid=is_grid)

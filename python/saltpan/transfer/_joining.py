@@ -140,6 +140,7 @@ class Join:
         old = Summary.of(repr(self.name), stored, self.rules, is_stored=True)
         if receipts.is_appended(old, files, partial(self._are_stored, stored)):
             return [path for path, form in old.forms.items() if old.sizes.keys() & form.dims]
+        old.stale = in_place.stale_statics(stored, files, self.rules)
         plan = self._plan([old, *files], [stored, *self.paths], mapper)
         assert plan.append
         if self.name in snapshot and any(it.path not in old.forms for it in plan.layout.variables):

@@ -123,10 +123,10 @@ def _comparisons(arrangement: Arrangement) -> Iterator[_Comparison]:
 
 
 def _is_settled(arrangement: Arrangement, comparison: _Comparison) -> bool:
-    """Whether checksums show that they agree, or a flag says that they need not."""
+    """Whether checksums show that they agree, or they need not."""
     path, rules = comparison.path, arrangement.rules
     one, other = (arrangement.sources[number] for number in _sources(comparison))
-    if (
+    if path in one.stale or (
         comparison.used.runs == comparison.unused.runs
         and one.forms[path].shape == other.forms[path].shape
         and one.forms[path].coding == other.forms[path].coding

@@ -70,6 +70,8 @@ class Summary:
     """What a stored dataset still says of the one tile that it was imported from."""
     fingerprint: str = ""
     """Of a file, from before it was read."""
+    stale: frozenset[str] = frozenset()
+    """Stored variables without steps that are to be replaced, since their files have changed."""
 
     @classmethod
     def of(

@@ -256,6 +256,8 @@ class Errors(Logs):
             "has been deleted": role in USERS_OF_DELETED_ARRAYS,
             BATCH_IS_GONE: "part_of" in op and self.has_batch_ended(op),
             "is being written there": op["kind"] == "truncate",
+            # Both roles archive arrays that are being written, and may have been archived before.
+            "still rest on other files": op["kind"] in ("freeze", "archive"),
             "has no version": role == "spy" or self.has_lost_its_snapshot(op),
             "reached their": role in FILLERS,
             "timed out .*for (its )?locks": op["t1"] - op.get("tq", op["t0"]) >= 20,

@@ -12,5 +12,5 @@ pub(crate) mod state;
 pub(crate) mod store;
 mod streams;
 
-pub(crate) use read::{check_sample, read, stage};
+pub(crate) use read::{bytes_under, check_sample, read, stage};
 pub(crate) use staging::{Purpose, StagingHandler, is_home, read_back, read_uncached};

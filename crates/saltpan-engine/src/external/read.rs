@@ -1,5 +1,6 @@
 //! From some bytes of an external extent to the parts of chunks that have them.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use saltpan_proto::external::{
-    Chunk, ChunkTable, Content, Run, Sample, SourceFault, Staged, StoredChunk,
+    Chunk, ChunkTable, Content, Run, Sample, SourceFault, SourceFile, Staged, StoredChunk,
 };
 use saltpan_proto::{BLOCK_BYTES, Error, Fill, Reason, Result, schema};
 use saltpan_runtime::Buffer;
@@ -67,6 +68,27 @@ pub(crate) async fn stage(
     let at_once = CHUNKS_AT_ONCE * node.roster.membership().members.len().max(1);
     let each = stream::iter(0..table.chunks.len()).map(stage).buffer_unordered(at_once);
     each.try_fold(Staged::default(), |all, it| async move { Ok(all + it) }).await
+}
+
+/// How many of these `bytes` of an extent lie in some files or folders, each given by archive and path.
+pub(crate) async fn bytes_under(
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+    places: &BTreeSet<(String, String)>,
+) -> Result<u64, FetchError> {
+    let table = table_of(KEEP_TRYING_FOR, node, location, &bytes).await?;
+    let is_under = |SourceFile { archive, path, .. }: &SourceFile| {
+        let mut ends = path.match_indices('/').map(|it| it.0).chain([0, path.len()]);
+        ends.any(|end| places.contains(&(archive.clone(), path[..end].into())))
+    };
+    let (is_under, mut len) = (Vec::from_iter(table.files.iter().map(is_under)), 0);
+    for chunk in &table.chunks {
+        if matches!(chunk.content, Content::Stored { file, .. } if is_under[file as usize]) {
+            table.runs(chunk, &bytes, &mut |run| len += run.len);
+        }
+    }
+    Ok(len)
 }
 
 /// Checks that this node reads a new table's files as their own library does. Nothing is cached, so a

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,7 +52,7 @@ struct Request {
 /// Why a chunk is asked for.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// Somebody waits for it.
+    /// Somebody waits for it. If no bytes are wanted, its file must be sound even though a cache has it.
     #[default]
     Demand,
     /// It is staged only if the flash has room, and no read would have to wait for that.
@@ -197,10 +198,15 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
     let starts = || (0..chunk.decoded_bytes).step_by(PIECE_BYTES as usize);
     let is_staged = || starts().all(|start| node.cache.contains(piece_at(name, start)));
     let (piece, first) = (piece_at(name, bytes.start), bytes.start / PIECE_BYTES * PIECE_BYTES);
+    let (must_check, is_loaded) =
+        (*purpose == Purpose::Demand && bytes.is_empty(), AtomicBool::new(false));
     let decoded = loop {
         let is_on_flash = if bytes.is_empty() { is_staged() } else { node.cache.contains(piece) };
         if is_on_flash && bytes.is_empty() {
             starts().for_each(|start| node.cache.note_read(piece_at(name, start), node.host.now()));
+            if must_check {
+                check_file(node, chunk).await?;
+            }
             return Ok((true, Bytes::new()));
         } else if is_on_flash {
             let read = node.store.read(piece, bytes.start - first..bytes.end - first);
@@ -216,7 +222,10 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
         let load = async {
             match !is_on_flash && is_staged() {
                 true => Err(None),
-                false => load(node, name, chunk, !bytes.is_empty()).await.map_err(Some),
+                false => {
+                    is_loaded.store(true, Ordering::Relaxed);
+                    load(node, name, chunk, !bytes.is_empty()).await.map_err(Some)
+                }
             }
         };
         match timeout(KEEP_TRYING_FOR, node.external.chunks.get(name, load)).await {
@@ -230,6 +239,9 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
             }
         }
     };
+    if must_check && !is_loaded.load(Ordering::Relaxed) {
+        check_file(node, chunk).await?;
+    }
     let is_staged = is_staged();
     if is_staged {
         node.external.chunks.remove(name);
@@ -237,6 +249,20 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
     // A slice would keep the whole chunk in memory, outside every budget.
     let part = decoded.get(bytes.start as usize..bytes.end as usize).unwrap_or_default();
     Ok((is_staged, Bytes::copy_from_slice(part)))
+}
+
+/// Fails unless a chunk's file still has its fingerprint. That of an archived chunk is of all its bytes,
+/// and for any other one byte will do.
+async fn check_file(node: &Node, chunk: &StoredChunk) -> Result<(), SourceFault> {
+    let (file, start) = (chunk.file.clone(), chunk.bytes.start);
+    match (&file.fingerprint, node.external.archives.get()) {
+        (Fingerprint::Checksum { .. }, _) | (_, None) => decode(node, chunk).await.map(drop),
+        (_, Some(archives)) => {
+            let first =
+                StoredChunk { file, bytes: start..start + 1, codecs: Vec::new(), decoded_bytes: 1 };
+            archives.read(&first).await.map(drop)
+        }
+    }
 }
 
 fn has_leisure_for(node: &Node, chunk: &StoredChunk) -> bool {

@@ -1,5 +1,6 @@
 //! Deleting the stores in an archive that nothing maps. As with shards, only the directory's word is a
-//! reason: the store's writer has ended, and none of its series is listed.
+//! reason: the store's writer has ended, and none of its series is listed. While the pool has lost bytes,
+//! the same round heals the tables of the stores that stay.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use crate::calls::unpack;
 use crate::external::is_home;
 use crate::external::store::StoreName;
 use crate::node::Node;
+use crate::transaction::heal_store;
 
 const LEAST_INTERVAL: Duration = Duration::from_secs(5);
 /// Each store costs the directory a question, so rounds are as rare as stores are many.
@@ -41,12 +43,12 @@ pub(crate) async fn collect_for_ever(node: Arc<Node>, archive: String) {
 }
 
 /// Says how many stores are left. One that cannot be deleted does not hold up the others.
-async fn collect(node: &Node, archive: &str) -> Result<u32> {
+async fn collect(node: &Arc<Node>, archive: &str) -> Result<u32> {
     let (archives, top) = (node.external.archives()?, private_folder(node.control.pool()));
-    let (mut kept, mut failure) = (0, None);
+    let (mut kept, mut failure) = (Vec::new(), None);
     for name in archives.list(archive, &top).await?.iter().filter_map(|it| StoreName::parse(it)) {
         if !is_garbage(node, name).await? || may_lack_commits(node, name).await? {
-            kept += 1;
+            kept.push(name);
         } else if let Err(error) = archives.delete(archive, &format!("{top}/{name}")).await {
             failure = Some(error);
         } else {
@@ -54,7 +56,16 @@ async fn collect(node: &Node, archive: &str) -> Result<u32> {
             node.count("stores_deleted", 1);
         }
     }
-    failure.map_or(Ok(kept), Err)
+    if !kept.is_empty() && has_lost_bytes(node).await? {
+        for &name in &kept {
+            heal_store(node, archive, name).await?;
+        }
+    }
+    failure.map_or(Ok(kept.len() as u32), Err)
+}
+
+async fn has_lost_bytes(node: &Node) -> Result<bool> {
+    unpack!(node.ask(Query::Status).await?, Answer::Status(it) => it.lost_bytes > 0)
 }
 
 /// A series that was once garbage is so for ever, so the answers need not be of one moment.

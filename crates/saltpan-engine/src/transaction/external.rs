@@ -1,5 +1,6 @@
 //! Pointing a range at chunks of files, and staging those.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -71,13 +72,22 @@ impl Transaction {
     }
 
     /// Counts the committed bytes that lie in files, among some of a range's `packed` offsets. If it
-    /// `fetches`, it also has them decoded and kept on flash. Gives the offset that it has got to.
+    /// `fetches`, it also has them decoded and kept on flash. With paths `under`, it only counts what lies
+    /// in those files or folders. Gives the offset that it has got to.
     pub async fn stage(
         &self,
         range: usize,
         mut packed: Range<u64>,
         fetches: bool,
+        under: &[String],
     ) -> Result<(Staged, u64)> {
+        let mut places = BTreeSet::new();
+        if !under.is_empty() {
+            places.extend(self.node.external.archives()?.locate(under).await?);
+            if places.is_empty() {
+                return Ok((Staged::default(), packed.end));
+            }
+        }
         let plan = loop {
             let most = if packed.end.saturating_sub(packed.start) > 1 {
                 MOST_STAGED_PIECES
@@ -89,7 +99,12 @@ impl Transaction {
                 None => packed.end = packed.start.midpoint(packed.end),
             }
         };
-        let staged = stage_plan(&self.node, &plan, fetches.then_some(Purpose::Demand)).await?;
+        let task = match fetches {
+            _ if !places.is_empty() => Task::CountUnder(&places),
+            true => Task::Stage(Purpose::Demand),
+            false => Task::Count,
+        };
+        let staged = stage_plan(&self.node, &plan, task).await?;
         Ok((staged, packed.end))
     }
 
@@ -115,15 +130,23 @@ impl Transaction {
             self.node.host.spawn(async move {
                 let planning = crate::Planning { most_pieces: MOST_STAGED_PIECES, may_ask: true };
                 if plan.push_committed(&node, &map, version, next, planning).await.is_ok() {
-                    let _ = stage_plan(&node, &plan, Some(Purpose::Prefetch)).await;
+                    let _ = stage_plan(&node, &plan, Task::Stage(Purpose::Prefetch)).await;
                 }
             });
         }
     }
 }
 
-/// Without a `purpose` it only counts.
-async fn stage_plan(node: &Arc<Node>, plan: &Plan, purpose: Option<Purpose>) -> Result<Staged> {
+/// What to do with a plan's external bytes.
+#[derive(Clone, Copy)]
+enum Task<'a> {
+    Count,
+    /// Each is an archive's name, and a path in it.
+    CountUnder(&'a BTreeSet<(String, String)>),
+    Stage(Purpose),
+}
+
+async fn stage_plan(node: &Arc<Node>, plan: &Plan, task: Task<'_>) -> Result<Staged> {
     let (spec, selection) = (&plan.range.array.spec, &plan.range.selection);
     let grid = Grid::of(spec);
     let runs = plan.parts.iter().filter_map(|part| {
@@ -141,7 +164,14 @@ async fn stage_plan(node: &Arc<Node>, plan: &Plan, purpose: Option<Purpose>) -> 
     for (location, bytes, external_bytes) in parts {
         stagings.push(async move {
             let all = Staged { external_bytes, staged_bytes: 0 };
-            let Some(purpose) = purpose else { return Ok(all) };
+            let purpose = match task {
+                Task::Count => return Ok(all),
+                Task::CountUnder(places) => {
+                    let under = external::bytes_under(node, location, bytes, places).await?;
+                    return Ok(Staged { external_bytes: external_bytes.min(under), ..all });
+                }
+                Task::Stage(purpose) => purpose,
+            };
             // The part's span in its extent may have bytes that are not its own.
             let span = external::stage(node, location, bytes, purpose).await?;
             let left_bytes = span.external_bytes - span.staged_bytes;

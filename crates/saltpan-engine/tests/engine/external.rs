@@ -68,6 +68,10 @@ impl Archives for Archive {
         Vec::new()
     }
 
+    async fn locate(&self, _: &[String]) -> Result<Vec<(String, String)>> {
+        unreachable!()
+    }
+
     async fn prepare(&self, _: &User, _: &str) -> Result<ArchiveRoot> {
         unreachable!()
     }

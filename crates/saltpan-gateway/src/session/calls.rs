@@ -109,7 +109,9 @@ pub(super) fn start(
         Call::StoreExternal { range, start, table, sample } => {
             external::store(&shared, range, start, (*table, sample))
         }
-        Call::Stage { range, packed, fetches } => external::stage(shared, range, packed, fetches),
+        Call::Stage { range, packed, fetches, under } => {
+            external::stage(shared, range, packed, fetches, under)
+        }
         Call::Archive { txn, step } => external::archive(&shared, txn, step),
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {

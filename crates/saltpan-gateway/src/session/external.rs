@@ -41,13 +41,14 @@ pub(super) fn stage(
     at: RangeRef,
     packed: Range<u64>,
     fetches: bool,
+    under: Vec<String>,
 ) -> Result<Work> {
     let (txn, range) = session.transactions.range(at)?;
     let asked = txn.clone();
     let work = async move {
         // It plans as a load does, and takes as much memory for that.
         let _turn = session.share.loads.acquire().await;
-        let (staged, until) = asked.engine.stage(range, packed, fetches).await?;
+        let (staged, until) = asked.engine.stage(range, packed, fetches, &under).await?;
         Ok(Reply::Staged { staged, until })
     };
     Ok(txn.unless_forgotten(work.boxed()))

@@ -124,6 +124,11 @@ impl Archives for FakeArchives {
         self.state.lock().keys().cloned().collect()
     }
 
+    async fn locate(&self, paths: &[String]) -> Result<Vec<(String, String)>> {
+        let parts = paths.iter().filter_map(|it| it.split_once('/'));
+        Ok(parts.map(|(archive, path)| (archive.into(), path.into())).collect())
+    }
+
     async fn prepare(&self, _: &User, archive: &str) -> Result<ArchiveRoot> {
         Ok(ArchiveRoot { url: archive.into(), archive_inode: 0 })
     }

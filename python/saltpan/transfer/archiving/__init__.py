@@ -4,20 +4,24 @@ The node writes, checks and swaps the chunks: see crates/saltpan-proto/src/archi
 chooses the arrays, and describes them in Zarr's terms.
 """
 
+import contextlib
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any, NamedTuple
 
 from tqdm import tqdm
 
 from saltpan._dataset import Variable
+from saltpan.array import Array
+from saltpan.errors import NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transfer import _choosing, _formats
+from saltpan.transfer.in_place.staging import resting_bytes
 
 
 class Archived(NamedTuple):
-    """The store's path or URL, the arrays' bytes that are archived now, and those still on flash.
+    """The store's path or URL, the arrays' bytes that rest on it now, and those still on flash.
 
     The last are those written meanwhile. Coordinates and scalars are not counted.
     """
@@ -40,6 +44,9 @@ def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = F
         to: The name that the operator has given the archive.
         jobs: How many parts of up to 256 MiB to write at once.
         progress: Show progress bars.
+
+    Raises:
+        Unavailable: Because of a change meanwhile, some bytes still rest on other files or stores.
     """
     from saltpan.transfer.archiving import _metadata  # Zarr is optional.
 
@@ -78,9 +85,29 @@ def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = F
             [*threads.map(take, inner)]
             take(root)
             repeat("Swap", "freeing", sum(it.nbytes for it in leaving.values()))
+        arrays = [Array(pool, it.data._describe()) for it in leaving.values()]
+    archived_bytes = _count_archived(arrays, opened["url"])
     now = [it for it in pool._tree(name, with_attrs=False).arrays if it.name in leaving]
     left_bytes = sum(it.written_bytes - it.external_bytes for it in now)
-    return Archived(opened["url"], sum(it.archived_bytes for it in now), left_bytes)
+    return Archived(opened["url"], archived_bytes, left_bytes)
+
+
+def _count_archived(arrays: Iterable[Array], url: str) -> int:
+    """The bytes that rest on a store. A success says that no other file is needed, so it raises."""
+    total, strays = 0, {}
+    for array in arrays:
+        with contextlib.suppress(NotFound):
+            external, archived = resting_bytes(array, [], [url])
+            total += archived
+            if external > archived:
+                strays[array.name] = external - archived
+    if strays:
+        raise Unavailable(
+            f"{sum(strays.values()):,} bytes of {', '.join(map(repr, strays)):.500} still rest on "
+            "other files or stores, since their chunks changed while they were archived; keep "
+            "those files, and archive it again"
+        )
+    return total
 
 
 def _leaves_flash(variable: Variable, name: str) -> bool:

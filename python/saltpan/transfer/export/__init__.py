@@ -14,7 +14,7 @@ from saltpan._dataset import Dataset
 from saltpan._s3 import S3Path, located
 from saltpan.pool import Pool
 from saltpan.transfer import _choosing, _formats, _positions
-from saltpan.transfer.export import _helping, _replacing, _splitting, _subset, _to_s3
+from saltpan.transfer.export import _helping, _replacing, _sources, _splitting, _subset, _to_s3
 from saltpan.transfer.export._tiles import Copier
 
 Format = Literal["netcdf4", "classic", "zarr"]
@@ -59,7 +59,7 @@ def export_dataset(
         compress: A level from 0, for none, to 9: of zlib in netCDF-4, and of Zstandard in Zarr.
         split: With `("time", 12)`, each 12 steps go to a file of their own, whose number is put
             before the suffix: `ocean-0.nc`, `ocean-1.nc`.
-        overwrite: Replace all the files of an earlier export.
+        overwrite: Replace all the files of an earlier export, unless the dataset rests on them.
         helper: Only work for another process, on any node, that makes the same call.
         jobs: How many threads to use. The default is one for each core, as memory allows.
         progress: Show a progress bar.
@@ -93,9 +93,12 @@ def export_dataset(
         whole = _subset.stored_as(whole, chunks or {}, compress)
         files = {path: whole} if split is None else _splitting.split(whole, path, *split)
         _positions.check_cut(chosen, next(iter(files.values())))
-        find_old = partial(
-            _find_old, path, files, format, is_split=bool(split), overwrite=overwrite
-        )
+
+        def find_old() -> set[Path]:
+            old = _find_old(path, files, format, is_split=bool(split), overwrite=overwrite)
+            _sources.check_unused(pool, name, chosen, old)
+            return old
+
         total = sum(each.nbytes for dataset in files.values() for each in dataset.variables)
         names = [each.data.name for each in chosen.variables]
         room_bytes = pool._connection().memory_bytes // 16
@@ -103,6 +106,7 @@ def export_dataset(
             tqdm, total=total, unit="B", unit_scale=True, unit_divisor=1024, disable=not progress
         )
         if isinstance(target, S3Path):
+            _sources.check_unused(pool, name, chosen, [target] if overwrite and not split else [])
             placed = {target.parent / it.name if split else target: files[it] for it in files}
             with counting() as bar:
                 copier = Copier(_crew.Crew(jobs), room_bytes, bar.update)

@@ -19,9 +19,17 @@ from saltpan.transfer._tasks import Task
 from saltpan.transfer.in_place import _tables
 from saltpan.transfer.in_place._chunks import UnfitError
 from saltpan.transfer.in_place._readers import Readers
-from saltpan.transfer.in_place._repeated import check_kept_steps
+from saltpan.transfer.in_place._repeated import check_kept_steps, stale_statics
 
-__all__ = ["Readers", "check_kept_steps", "check_kinds", "choose", "warn_of_copies", "write_all"]
+__all__ = [
+    "Readers",
+    "check_kept_steps",
+    "check_kinds",
+    "choose",
+    "stale_statics",
+    "warn_of_copies",
+    "write_all",
+]
 
 _UNSUPPORTED = {Kind.ZIPPED_ZARR: "a zip", Kind.ICECHUNK: "an Icechunk repository"}
 

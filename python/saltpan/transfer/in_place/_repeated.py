@@ -1,20 +1,49 @@
 """Stored steps that an append keeps in favour of its files' own, where those rest on files too."""
 
 import warnings
+from collections.abc import Sequence
 
 from saltpan._dataset import Dataset
 from saltpan.errors import SourceChanged
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._mosaic import slices_of
-from saltpan.transfer.in_place.staging import external_bytes
+from saltpan.transfer._rules import Rules
+from saltpan.transfer._survey import Summary
+from saltpan.transfer.in_place.staging import external_bytes, is_stale
 
 _REMEDY = "append it with `--overlap last`, which indexes its steps anew"
+
+
+def stale_statics(stored: Dataset, files: Sequence[Summary], rules: Rules) -> frozenset[str]:
+    """The variables without steps that `--overlap last` takes from the files, as it does steps.
+
+    Their own file has changed, so there is nothing to compare with. One that has been written to is
+    not among them, since those values would be lost.
+    """
+    if rules.overlap != "last" or not rules.along:
+        return frozenset()
+    given = {path for file in files for path in file.forms}
+    stale = frozenset(
+        each.path
+        for each in stored.variables
+        if each.path in given
+        and each.axis(rules.along[0]) is None
+        and 0 < (info := each.data._describe()).external_bytes - info.archived_bytes == each.nbytes
+        and is_stale(each.data)
+    )
+    if stale:
+        warnings.warn(
+            f"taking {', '.join(map(repr, sorted(stale)))} from these files without a comparison: "
+            "the file that gave the stored values has changed, or is gone",
+            stacklevel=1,
+        )
+    return stale
 
 
 def check_kept_steps(arrangement: Arrangement, stored: Dataset) -> None:
     """Raises if a file has grown, and `--overlap first` would keep its index, which is stale.
 
-    That shows at the last element which the file repeats, unless a cache has it. To fetch all that
+    That shows at the last element which the file repeats. To fetch all that
     is repeated would read the whole archive at each append, so the rest gets a warning.
     """
     if arrangement.rules.overlap != "first":

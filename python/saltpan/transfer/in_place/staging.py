@@ -1,7 +1,7 @@
 """Fetching what is in place or archived: into the pool's cache, or for good."""
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from typing import NamedTuple
@@ -30,6 +30,9 @@ def stage(
     pool: Pool, name: str, *, keep: bool = False, jobs: int = 4, progress: bool = False
 ) -> Staged:
     """Fetch an array that is in place or archived, or all such under a name, on all nodes.
+
+    The files of chunks that are staged already are checked too. `keep` takes what a cache still
+    has, even if its file is bad.
 
     Args:
         pool: Where they are.
@@ -81,6 +84,36 @@ def _parts(arrays: list[Array], most_bytes: int) -> Iterator[tuple[Array, _Box]]
     return ((it, slab) for it in arrays for slab in slabs(it.shape, it.dtype.itemsize, most_bytes))
 
 
+def _whole(array: Array) -> _Box:
+    """The box of all of it."""
+    return (slice(None),) * len(array.shape)
+
+
+def resting_bytes(array: Array, *places: Sequence[str]) -> list[int]:
+    """For each list of files or folders, how many bytes rest on those. An empty one is all files.
+
+    The counts are of one version. Each path is an URL, or is absolute and has no link.
+    """
+    with array.read(_whole(array)).copying() as reading:
+        native, size = reading._opened().native, math.prod(reading.shapes[0]) * array.dtype.itemsize
+        return [native.stage(0, (0, size), False, each)[0] for each in places]
+
+
+def is_stale(array: Array) -> bool:
+    """Whether a file that it rests on has changed or is gone, whatever the caches have."""
+    try:
+        _fetch(array, _whole(array))
+    except RangeLost as error:
+        if not _is_of_a_file(error):
+            raise
+        return True
+    return False
+
+
+def _is_of_a_file(error: RangeLost) -> bool:
+    return getattr(error, "reason", None) in ("source_changed", "source_lost")
+
+
 def external_bytes(array: Array, box: _Box, *, fetches: bool = False) -> int:
     """How many bytes of a box rest on files."""
     return _fetch(array, box, fetches=fetches).external_bytes
@@ -90,6 +123,14 @@ def _fetch(array: Array, slab: _Box, *, fetches: bool = True) -> Staged:
     with array.read(slab).copying() as reading:
         size = math.prod(reading.shapes[0]) * array.dtype.itemsize
         return Staged(*reading._opened().native.stage(0, (0, size), fetches))
+
+
+def _read(array: Array, slab: _Box) -> Staged:
+    """Unlike `_fetch`, it needs no file for what a cache has."""
+    with array.read(slab).copying() as reading:
+        size = math.prod(reading.shapes[0]) * array.dtype.itemsize
+        reading._opened().native.read_into(0, 0, np.empty(size, "u1"))
+    return Staged(0, 0)
 
 
 def _keep(array: Array, slab: _Box) -> Staged:
@@ -128,7 +169,8 @@ class _Part:
         axis = next((axis for axis, span in enumerate(spans) if len(span) > 1), None)
         # A file gives a box, so it gives all that lies between two opposite corners.
         corners = ([it[:1] for it in spans], [it[-1:] for it in spans])
-        if axis is None or all(self._try(_fetch, it) == done for it in corners):
+        probe = _read if self._work is _keep else _fetch
+        if axis is None or all(self._try(probe, it) == done for it in corners):
             self.lost_bytes += external_bytes(self._array, _box(spans))
             return
         middle = len(spans[axis]) // 2
@@ -140,7 +182,7 @@ class _Part:
         try:
             return work(self._array, _box(spans))
         except RangeLost as error:
-            if getattr(error, "reason", None) not in ("source_changed", "source_lost"):
+            if not _is_of_a_file(error):
                 raise
             why = str(error).split(" cannot be read: ", 1)[-1]
             self.faults.setdefault(why, error)

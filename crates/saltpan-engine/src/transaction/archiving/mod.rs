@@ -4,6 +4,7 @@
 //! part is swapped by a record of its own, which changes no value. So it may stop at any point. The store
 //! is kept while its *writer*, a job that never commits, is open, and after that while anything maps it.
 
+mod heal;
 mod swap;
 mod write;
 
@@ -19,6 +20,7 @@ use saltpan_proto::{ArrayInfo, Error, Intent, Piece, Result, schema};
 use saltpan_runtime::ArchiveRoot;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::heal::heal_store;
 use self::write::Folder;
 use super::{OpenRange, Role, Transaction};
 use crate::external::store::{ChunkGrid, MOST_PARTS, PART_CHUNKS, StoreName};
@@ -118,7 +120,7 @@ impl Archiving {
         let mut checked = None;
         if self.arrays[range].member.is_swapped && !swap.pieces.is_empty() {
             let encoded = schema::encode(&swap);
-            let file = self.folder.put_checked(&format!("tables/{part}"), encoded).await?;
+            let file = self.folder.put_checked(&heal::table_path(part, &encoded), encoded).await?;
             checked = Some(Checked { part, file });
         }
         let state = &mut *self.state.lock();

@@ -36,7 +36,7 @@ pub(super) async fn swap_part(
     for _ in 0..MOST_PLACEMENTS {
         store.check_writer()?;
         let job = Job::start_task(node).await?;
-        let placed = [place(node, &job, extent.clone(), &stored).await?];
+        let placed = [place(node, &job, Placed::listed(extent.clone()), &stored).await?];
         let remap = Remap {
             txn: job.id(),
             array,
@@ -57,7 +57,12 @@ pub(super) async fn swap_part(
 }
 
 /// It may use the operator's reserve, since to archive is the way out of a full pool.
-async fn place(node: &Arc<Node>, job: &Job, extent: Extent, stored: &Stored) -> Result<Placed> {
+pub(super) async fn place(
+    node: &Arc<Node>,
+    job: &Job,
+    placed: Placed,
+    stored: &Stored,
+) -> Result<Placed> {
     let (payer, protection) = (Payer::Operator, Protection::of(false));
     let _room = node.outbox.reserve(payer, protection.bytes_in_flight(stored.len)).await;
     let protector = Protector {
@@ -75,7 +80,7 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, stored: &Stored) -> 
         is_needed: &|_, _| false,
         on_no_room: &drop,
     };
-    protector.protect(Placed::listed(extent), &stored.bytes).await
+    protector.protect(placed, &stored.bytes).await
 }
 
 /// Sends a record until it is decided. False if its holders must be replaced.

@@ -1,0 +1,194 @@
+"""A file or a store may be the only copy. No command may lose it, or pass it when it is bad."""
+
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+
+import saltpan
+from archives.sources import DIMS, assert_in_place, field
+from saltpan.transfer import archive, export_dataset, import_files, stage
+from saltpan.transfer.archiving import _metadata
+from standins import running, wait_until
+
+APPEND = {"along": "time", "append": True, "in_place": True, "overlap": "last"}
+pytestmark = pytest.mark.filterwarnings("ignore:.*repeated step", "ignore:Consolidated metadata")
+
+
+def run_of(steps, first=0):
+    temp, time = field(shape=(9, 37, 53))[first:steps], np.arange(first, steps)
+    return xr.Dataset({"temp": (DIMS, temp), "depth": (DIMS[1:], field(1)[0])}, {"time": time})
+
+
+def write(run, path):
+    run.to_zarr(path) if path.suffix == ".zarr" else run.to_netcdf(path, unlimited_dims=["time"])
+    return path
+
+
+@pytest.fixture
+def cold():
+    with tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp") as root:
+        (path := Path(root, "cold")).mkdir()
+        yield path
+
+
+def test_ark1_tables_that_are_lost_are_healed_from_their_stores(cold):
+    values = np.arange(10_000, dtype="i4")
+    with running(8, "--archive", f"cold=file://{cold}") as stand_ins:
+        stand_ins.connect().create("a", values.shape, "i4")[:] = values
+        for _ in range(20):
+            stand_ins.wait_for_health()
+            voters = {it["id"] for it in stand_ins.status()["nodes"] if it["voter"]}
+            sender, before = min({*range(8)} - voters), stand_ins.counters("shards_received_bytes")
+            archive(stand_ins.connect(sender), "a", to="cold")
+            received = np.subtract(stand_ins.counters("shards_received_bytes"), before)
+            # The directory must outlast the table's holders.
+            if len(voters & (holders := {sender, *np.flatnonzero(received).tolist()})) <= 2:
+                break
+        stand_ins.kill(*holders, wipe=True)
+        stand_ins.up()
+        wait_until(lambda: stand_ins.total("tables_healed"), "the table to be healed", 120)
+        stand_ins.wait_for_health()
+        assert_in_place(stand_ins.connect().open("a"), values)
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+@pytest.mark.parametrize("name", ["a.nc", "a.zarr"])
+def test_ark2_a_grown_file_with_a_static_variable_is_indexed_again(pool, folder, name, is_cached):
+    path, run = write(run_of(6), folder / name), run_of(9)
+    import_files(pool, [path], "d", along="time", in_place=True)
+    if is_cached:
+        pool.open("d/depth")[:]
+    if name == "a.nc":
+        with netCDF4.Dataset(path, "a") as file:
+            file["temp"][6:], file["time"][6:] = run.temp.values[6:], [6, 7, 8]
+    else:
+        run_of(9, 6).to_zarr(path, append_dim="time")
+    with pytest.warns(UserWarning, match="taking 'depth' from these files"):
+        import_files(pool, [path], "d", **APPEND)
+    stage(pool, "d")
+    assert_in_place(pool.open("d/temp"), run.temp.values)
+    assert_in_place(pool.open("d/depth"), run.depth.values)
+
+
+def test_ark2_a_series_goes_on_once_its_touched_file_is_indexed_again(pool, folder):
+    paths = [write(run_of(at + 3, at), folder / f"{at}.nc") for at in (0, 3, 6)]
+    import_files(pool, paths[:2], "d", along="time", in_place=True)
+    os.utime(paths[0])
+    with pytest.warns(UserWarning, match="taking 'depth' from these files"):
+        import_files(pool, paths[:1], "d", **APPEND)
+    import_files(pool, paths[2:], "d", **APPEND | {"overlap": None})
+    stage(pool, "d")
+    assert_in_place(pool.open("d/temp"), run_of(9).temp.values)
+
+
+def test_ark2_a_static_variable_that_is_sound_is_still_compared(pool, folder):
+    import_files(pool, [write(run_of(3), folder / "a.nc")], "d", along="time", in_place=True)
+    other = write(run_of(6, 3).assign(depth=lambda it: -it.depth), folder / "b.nc")
+    with pytest.raises(ValueError, match=r"depth.*other values"):
+        import_files(pool, [other], "d", **APPEND)
+
+
+def test_ark2_writes_to_a_static_variable_are_not_replaced(pool, folder):
+    path = write(run_of(3), folder / "a.nc")
+    import_files(pool, [path], "d", along="time", in_place=True)
+    pool.open("d/depth")[0] = -1
+    os.utime(path)
+    with pytest.raises(Exception, match=r"a\.nc.* has changed"):
+        import_files(pool, [path], "d", **APPEND)
+    assert (pool.open("d/depth")[0] == -1).all()
+    pool.delete("d/depth")
+    import_files(pool, [path], "d", **APPEND)
+    assert_in_place(pool.open("d/depth"), run_of(3).depth.values)
+
+
+@pytest.mark.parametrize("harm", ["gone", "touched", "store gone", "chunk damaged"])
+def test_ark3_stage_names_a_bad_file_while_keep_can_still_save_it(pool, folder, harm):
+    path = write(run := run_of(6), folder / "a.nc")
+    import_files(pool, [path], "d", in_place=True)
+    if " " in harm:
+        path = Path(archive(pool, "d", to="files").url)
+    stage(pool, "d")
+    if harm == "chunk damaged":
+        stored = (chunk := path / "temp/c/0/0/0").read_bytes()
+        chunk.chmod(0o600)
+        chunk.write_bytes(stored[:99] + bytes([stored[99] ^ 1]) + stored[100:])
+    else:
+        {"gone": os.unlink, "touched": os.utime, "store gone": shutil.rmtree}[harm](path)
+    with pytest.raises(saltpan.RangeLost, match=path.name):
+        stage(pool, "d")
+    stage(pool, "d", keep=True)
+    assert pool.open("d/temp").external_bytes == 0
+    np.testing.assert_array_equal(pool.open("d/temp")[:], run.temp)
+
+
+@pytest.mark.parametrize("file", ["a.nc", "a.zarr"])
+def test_ark4_an_export_does_not_replace_what_its_dataset_rests_on(pool, folder, tmp_path, file):
+    path = write(run := run_of(6), folder / file)
+    import_files(pool, [path], "d", in_place=True)
+    pool.open("d/temp")[:] = run.temp.values[:] = 5
+    (link := tmp_path / "link").symlink_to(folder)
+    for name, target, variables in [
+        ("d", path, None),
+        ("d", link / file, ["temp"]),
+        ("d/temp", path, None),
+    ]:
+        with pytest.raises(FileExistsError, match=r"'d/depth' is read in place.*--keep"):
+            export_dataset(pool, name, target, variables=variables, overwrite=True)
+    for _ in range(2):
+        export_dataset(pool, "d", folder / f"{file}.{file}", overwrite=True)
+    stage(pool, "d")
+    stage(pool, "d", keep=True)
+    export_dataset(pool, "d", path, overwrite=True)
+    with xr.open_dataset(path) as exported:
+        xr.testing.assert_equal(exported, run)
+
+
+def test_ark5_nothing_is_archived_under_an_empty_mount_point(cold):
+    with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
+        for name in "ab":
+            stand_ins.connect().create(name, 1000, "f4")[:] = 1
+        archive(stand_ins.connect(), "a", to="cold")
+        notes = [stand_ins.dir / f"node-{node}/archive-cold" for node in range(3)]
+        wait_until(lambda: all(it.exists() for it in notes), "each node to see the archive")
+        mounted = cold.rename(cold.with_name("mounted"))
+        cold.mkdir()
+        stand_ins.stop(2)
+        stand_ins.up()
+        for node in range(3):
+            with pytest.raises(saltpan.Unavailable, match="is it mounted"):
+                archive(stand_ins.connect(node), "b", to="cold")
+        pool = stand_ins.connect()
+        assert ([*cold.iterdir()], pool.open("b").external_bytes) == ([], 0)
+        # An archive that is moved with its stores is still the archive.
+        shutil.copytree(mounted, cold, dirs_exist_ok=True)
+        assert archive(pool, "b", to="cold").archived_bytes == 4000
+        assert (pool.open("a")[:] == pool.open("b")[:]).all()
+
+
+@pytest.mark.parametrize("value", [7, np.nan])
+@pytest.mark.parametrize("is_archived", [False, True], ids=["ark6", "ark7"])
+def test_a_success_means_that_no_old_file_is_needed(pool, folder, monkeypatch, is_archived, value):
+    run = xr.Dataset({"temp": (DIMS, values := field(shape=(8, 400, 500)))})
+    import_files(pool, [old := write(run, folder / "a.nc")], "d", in_place=True)
+    if is_archived:
+        old = Path(archive(pool, "d", to="files").url)
+    describe, tile = _metadata.describe, np.s_[:, 10:200, 30:90]
+
+    def write_a_tile(*args):
+        pool.open("d/temp")[tile] = values[tile] = value
+        return describe(*args)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(_metadata, "describe", write_a_tile)
+        with pytest.raises(saltpan.Unavailable, match="'d/temp' still rest on other files"):
+            archive(pool, "d", to="files")
+    assert archive(pool, "d", to="files")[1:] == (values.nbytes, 0)
+    shutil.rmtree(old, ignore_errors=True) if is_archived else old.unlink()
+    stage(pool, "d")
+    np.testing.assert_array_equal(pool.open("d/temp")[:], values)
