@@ -15,6 +15,7 @@ from archives.sources import DIMS, assert_in_place, field
 from saltpan.transfer import archive, export_dataset, import_files, stage
 from saltpan.transfer.archiving import _metadata
 from standins import running, wait_until
+from support import as_user
 
 APPEND = {"along": "time", "append": True, "in_place": True, "overlap": "last"}
 pytestmark = pytest.mark.filterwarnings("ignore:.*repeated step", "ignore:Consolidated metadata")
@@ -192,3 +193,20 @@ def test_a_success_means_that_no_old_file_is_needed(pool, folder, monkeypatch, i
     shutil.rmtree(old, ignore_errors=True) if is_archived else old.unlink()
     stage(pool, "d")
     np.testing.assert_array_equal(pool.open("d/temp")[:], values)
+
+
+@pytest.mark.open_bug("ARK8", raises=saltpan.Unavailable)
+def test_ark8_a_user_cannot_block_archiving_by_taking_the_private_name(cold, second_user):
+    with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
+        (pool := stand_ins.connect()).create("a", 1000, "f4")[:] = 1
+        (taken := cold / f".saltpan-{pool.id}").mkdir()
+        os.chown(taken, second_user, second_user)
+        assert archive(pool, "a", to="cold").archived_bytes == 4000
+
+
+def test_a_chunk_that_the_caller_may_not_read_is_not_called_damaged(stand_ins, folder, second_user):
+    import_files(stand_ins.connect(), [path := write(run_of(3), folder / "a.zarr")], "own")
+    (path / "temp/c").chmod(0o700)
+    with as_user(second_user), pytest.raises(Exception, match="Permission denied") as raised:
+        import_files(stand_ins.connect(), [path], "d")
+    assert "damaged" not in str(raised.value)

@@ -148,7 +148,7 @@ def read_tile(variable: Variable, tile: Tile, file: object = "the file") -> NDAr
     except (Error, MemoryError, S3Error, SourceError):
         raise
     except Exception as error:  # Every codec has exceptions of its own.
-        if isinstance(error, MissingFilter):
+        if isinstance(error, MissingFilter | PermissionError):
             raise SourceError(f"cannot read {variable.path!r} of {file}: {error}") from None
         raise SourceError(
             f"cannot read {variable.path!r}, so {file} is damaged: {error}"
