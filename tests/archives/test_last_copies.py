@@ -210,3 +210,10 @@ def test_a_chunk_that_the_caller_may_not_read_is_not_called_damaged(stand_ins, f
     with as_user(second_user), pytest.raises(Exception, match="Permission denied") as raised:
         import_files(stand_ins.connect(), [path], "d")
     assert "damaged" not in str(raised.value)
+
+
+def test_a_store_is_counted_where_the_archives_path_is_a_link(cold):
+    (link := cold.with_name("link")).symlink_to(cold)
+    with running(3, "--archive", f"cold=file://{link}") as stand_ins:
+        (pool := stand_ins.connect()).create("a", 1000, "f4")[:] = 1
+        assert archive(pool, "a", to="cold").archived_bytes == 4000

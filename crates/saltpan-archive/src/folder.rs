@@ -66,10 +66,7 @@ impl Folder {
     /// The path from here of each of these that is here. Those that have all of it give an empty one.
     pub fn inside(&self, paths: &[String]) -> Vec<String> {
         let Ok(real) = fs::canonicalize(&self.root) else { return Vec::new() };
-        let inside = |path: &String| match Path::new(path)
-            .strip_prefix(&real)
-            .or(Path::new(path).strip_prefix(&self.root))
-        {
+        let inside = |path: &String| match Path::new(path).strip_prefix(&real) {
             Ok(rest) => rest.to_str().map(String::from),
             Err(_) => real.starts_with(path).then(String::new),
         };

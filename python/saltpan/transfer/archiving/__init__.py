@@ -6,6 +6,7 @@ chooses the arrays, and describes them in Zarr's terms.
 
 import contextlib
 import json
+import os
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any, NamedTuple
@@ -94,10 +95,11 @@ def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = F
 
 def _count_archived(arrays: Iterable[Array], url: str) -> int:
     """The bytes that rest on a store. A success says that no other file is needed, so it raises."""
+    place = os.path.realpath(url) if os.path.isabs(url) else url
     total, strays = 0, {}
     for array in arrays:
         with contextlib.suppress(NotFound):
-            external, archived = resting_bytes(array, [], [url])
+            external, archived = resting_bytes(array, [], [place])
             total += archived
             if external > archived:
                 strays[array.name] = external - archived
