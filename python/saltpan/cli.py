@@ -469,13 +469,17 @@ def _cp(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     return f"copied {args.source!r} to {pool.clone(args.source, args.name).name!r}"
 
 
+class _DifferError(Exception):
+    """The answer of a `diff` that has compared everything."""
+
+
 def _diff(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     count = 0
     for difference in housekeeping.diff(pool, args.one, args.other):
         print(difference, flush=True)
         count += 1
     if count:
-        raise ValueError(f"{args.one!r} and {args.other!r} differ")
+        raise _DifferError(f"{args.one!r} and {args.other!r} differ")
     return "found no difference"
 
 
@@ -526,23 +530,28 @@ def main(argv: Sequence[str] | None = None) -> int:
     # After an error, Zarr abandons its other reads, and asyncio would report each one.
     logging.getLogger("asyncio").disabled = True
     warnings.showwarning = lambda text, *_, **__: print("saltpan: warning:", text, file=sys.stderr)
+    # As with diff(1), a script can tell a difference from a failure to compare.
+    failed = 2 if args.command == "diff" else 1
     try:
         print(_run(args))
+    except _DifferError as error:
+        return _fail(str(error), 1)
     except KeyboardInterrupt:
         return _fail(f"interrupted; run the {args.command} again", 128 + signal.SIGINT)
     except ModuleNotFoundError as error:
         return _fail(
             f"{args.command} needs optional packages, and {error.name} is not installed; "
-            "run `pip install '.[all]'` in saltpan's source"
+            "run `pip install '.[all]'` in saltpan's source",
+            failed,
         )
     except (saltpan.Error, OSError, RuntimeError, TypeError, ValueError) as error:
-        return _fail(str(error))
+        return _fail(str(error), failed)
     except Exception as error:  # The formats' libraries raise all sorts.
-        return _fail(f"the {args.command} failed: {type(error).__name__}: {error}")
+        return _fail(f"the {args.command} failed: {type(error).__name__}: {error}", failed)
     return 0
 
 
-def _fail(message: str, status: int = 1) -> int:
+def _fail(message: str, status: int) -> int:
     print("saltpan:", *message.split(), file=sys.stderr)
     return status
 

@@ -5,9 +5,12 @@ import os
 import sys
 import time
 
+import numpy as np
 import pytest
+import xarray as xr
 
 import saltpan
+from saltpan.xarray import write_dataset
 from standins import MIB, noise, wait_until
 
 _JOB = """
@@ -127,3 +130,33 @@ def test_a_deleted_array_has_no_log(pool):
     with pytest.raises(saltpan.NotFound):
         array.history()
     assert pool.create("a", (8,), "u1").history() == []
+
+
+def test_a_new_dataset_and_its_copy_are_one_line_each(stand_ins, pool):
+    """SHA7."""
+    data = xr.Dataset({"u": ("t", np.ones(3)), "v": ("t", np.arange(3))}, {"t": [1, 2, 3]})
+    write_dataset(data, "d", pool=pool)
+    pool.clone("d", "e")
+    for name, kind in ("d", "write"), ("e", "copy"):
+        [line] = log(stand_ins, name)
+        names = [f"{name}/{it}" for it in "tuv"]
+        assert (line["kind"], line["bytes"], line["arrays"]) == (kind, 72, names)
+    pool.open("e/u")[0] = 2
+    assert log(stand_ins, "e")[1:] == [line]
+    assert log(stand_ins, "/") == log(stand_ins, "e") + log(stand_ins, "d"), "SHA8"
+
+
+def test_an_append_that_rewrites_an_array_keeps_its_earlier_lines(stand_ins, pool):
+    """SHA7."""
+
+    def step(t):
+        values = {"u": (("t", "x"), np.ones((1, 2))), "v": (("x", "t"), np.ones((2, 1)))}
+        return xr.Dataset(values, {"t": [t]})
+
+    write_dataset(step(1), "d", pool=pool)
+    pool.open("d/u")[0, 0] = 2
+    before = log(stand_ins, "d")
+    write_dataset(step(2), "d", append_dim="t", pool=pool)
+    newest, *earlier = log(stand_ins, "d")
+    assert earlier == before
+    assert newest["arrays"] == ["d/t", "d/u", "d/v"]

@@ -114,3 +114,17 @@ def test_a_bad_schedule_is_refused(stand_ins, pool, words, said):
     assert done.returncode
     assert said in done.stderr
     assert schedules(stand_ins) == []
+
+
+def test_the_whole_pool_can_have_a_schedule(stand_ins, pool):
+    """SHA8."""
+    pool.create("ocean/temp", (8,), "u1")[:] = 1
+    terms = "--every", "1s", "--keep", "1"
+    assert stand_ins.command("snapshot", "schedule", "", *terms, check=False).returncode
+    stand_ins.command("snapshot", "schedule", "/", *terms)
+    wait_until(lambda: schedules(stand_ins)[0]["kept"], "the first snapshot")
+    first = schedules(stand_ins)[0]["newest"]
+    wait_until(lambda: first not in pool.list_snapshots(), "it to be deleted")
+    assert schedules(stand_ins)[0]["name"] == "/"
+    stand_ins.command("snapshot", "schedule", "/", "--cancel")
+    assert pool.open_snapshot(pool.list_snapshots()[-1])["ocean/temp"][0] == 1

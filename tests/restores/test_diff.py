@@ -65,7 +65,7 @@ def test_each_difference_is_named(pool: saltpan.Pool, words: str) -> None:
 
 def test_names_that_are_missing_are_not_equal(stand_ins: StandIns) -> None:
     done = stand_ins.command("diff", "missing", "missing", check=False)
-    assert done.returncode == 1
+    assert done.returncode == 2, "SHA8: a difference is 1"
     assert "'missing'" in done.stderr
 
 

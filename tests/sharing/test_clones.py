@@ -217,3 +217,11 @@ def test_a_backup_says_that_it_holds_a_clone_in_full(pool, tmp_path):
     assert pool.open("runs/warm").shared_bytes == 4 * MIB
     housekeeping.restore_backup(pool, tmp_path / "saved", "runs", to="back")
     assert not [*housekeeping.diff(pool, "runs", "back")]
+
+
+def test_a_copy_onto_a_group_is_told_a_name_inside_it(pool):
+    """SHA8."""
+    pool.create("runs/a", 1)
+    pool.create("results/thesis", 1)
+    with pytest.raises(saltpan.AlreadyExists, match=r"another name, such as 'results/a'$"):
+        pool.clone("runs/a", "results/")

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::Result;
+use clap::builder::NonEmptyStringValueParser;
 use saltpan_client::LogLine;
 use saltpan_proto::Size;
 use saltpan_proto::history::LoggedCommit;
@@ -17,7 +18,8 @@ const MAX_NAMED_ARRAYS: usize = 3;
 
 #[derive(clap::Args)]
 pub struct LogArgs {
-    /// An array, or a group for all the arrays under it that you may read
+    /// An array, or a group for all the arrays under it that you may read, or / for the whole pool
+    #[arg(value_parser = NonEmptyStringValueParser::new())]
     name: String,
     /// Print a JSON list. Times are seconds since 1970
     #[arg(long)]
@@ -39,7 +41,7 @@ pub fn run(target: &Target, args: &LogArgs) -> Result<()> {
         let json = serde_json::to_string_pretty(&Vec::from_iter(items))?;
         return Ok(writeln!(io::stdout(), "{json}")?);
     } else if lines.is_empty() {
-        eprintln!("No commit to {name:?} is on record.");
+        eprintln!("No commit to {:?} is on record.", args.name);
         return Ok(());
     }
     let row = |LogLine { commit, arrays }: LogLine| {

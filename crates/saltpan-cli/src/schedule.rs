@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::ArgGroup;
+use clap::builder::NonEmptyStringValueParser;
 use saltpan_client::Pool;
 use saltpan_proto::CatalogChange;
 use saltpan_proto::schedule::{Failure, Retention, ScheduleChange, ScheduleInfo, ScheduleKey};
@@ -16,8 +17,8 @@ use crate::words::{count, date, duration, seconds};
 #[derive(clap::Args)]
 #[command(group = ArgGroup::new("change").args(["every_s", "cancel"]).requires("name"))]
 pub struct ScheduleArgs {
-    /// The array or group. Without one, list the schedules
-    #[arg(requires = "change")]
+    /// The array or group, or / for the whole pool. Without one, list the schedules
+    #[arg(requires = "change", value_parser = NonEmptyStringValueParser::new())]
     name: Option<String>,
     /// The time between snapshots, such as 1d or 6h. The first is taken now
     #[arg(long = "every", value_name = "TIME", value_parser = seconds, requires = "keep")]
@@ -60,7 +61,7 @@ fn list(pool: &Pool, as_json: bool) -> Result<()> {
     if as_json {
         let item = |it: &ScheduleInfo| {
             json!({
-                "name": it.prefix,
+                "name": shown(&it.prefix),
                 "uid": it.owner,
                 "every_s": it.retention.every_s,
                 "keep": it.retention.keep,
@@ -78,7 +79,7 @@ fn list(pool: &Pool, as_json: bool) -> Result<()> {
     }
     let row = |it: ScheduleInfo| {
         vec![
-            it.prefix,
+            shown(&it.prefix).into(),
             user_name(it.owner),
             duration(it.retention.every_s.into()),
             format!("{} of {}", it.kept, it.retention.keep),
@@ -108,8 +109,12 @@ pub fn describe_failure(
     (owner, prefix): &ScheduleKey,
     Failure { since_s, why }: &Failure,
 ) -> String {
-    let (user, since) = (user_name(*owner), date(*since_s));
+    let (user, prefix, since) = (user_name(*owner), shown(prefix), date(*since_s));
     format!("{user}'s scheduled snapshots of {prefix:?} have been failing since {since}: {why}")
+}
+
+fn shown(prefix: &str) -> &str {
+    if prefix.is_empty() { "/" } else { prefix }
 }
 
 fn own_uid() -> u32 {

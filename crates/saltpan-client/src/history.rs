@@ -8,7 +8,7 @@ use saltpan_proto::local::{Call, Reply};
 use saltpan_proto::schedule::ScheduleInfo;
 
 use crate::wire::unpack;
-use crate::{ArrayId, ErrorKind, Pool, Reason, Result, Version};
+use crate::{ArrayId, Error, ErrorKind, Pool, Reason, Result, Version};
 
 /// What one version did to some arrays.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,13 +26,13 @@ impl Pool {
     }
 
     /// Those of the array of this name, or of the arrays under it that the user may read. The lines go
-    /// back only as far as all their logs do, so none lacks an array.
+    /// back only as far as all their logs do, so none lacks an array. The empty name is the root.
     pub fn log(&self, name: &str) -> Result<Vec<LogLine>> {
-        let (arrays, newest) = match self.open(name) {
-            Err(error) if error.reason == Some(Reason::IsGroup) => {
-                self.list_tree(name, false).map(|it| (it.arrays, it.version))?
-            }
-            array => (vec![array?], Version(u64::MAX)),
+        let found = (!name.is_empty()).then(|| self.open(name));
+        let is_group = |error: &Error| error.reason == Some(Reason::IsGroup);
+        let (arrays, newest) = match found.filter(|it| !it.as_ref().is_err_and(is_group)) {
+            Some(array) => (vec![array?], Version(u64::MAX)),
+            None => self.list_tree(name, false).map(|it| (it.arrays, it.version))?,
         };
         let (mut lines, mut forgotten) = (BTreeMap::new(), Version(0));
         let (mut refusal, mut has_read_any) = (None, false);
@@ -78,12 +78,13 @@ impl Pool {
 }
 
 fn add(lines: &mut BTreeMap<Reverse<Version>, LogLine>, commit: LoggedCommit, array: &str) {
-    let (bytes, kind) = (commit.bytes, commit.kind);
+    let LoggedCommit { bytes, kind, time, .. } = commit;
     let line = lines.entry(Reverse(commit.version)).or_insert_with(|| LogLine {
         commit: LoggedCommit { bytes: 0, ..commit },
         arrays: Vec::new(),
     });
     line.commit.bytes = line.commit.bytes.saturating_add(bytes);
-    line.commit.kind = line.commit.kind.min(kind);
+    line.commit.kind = line.commit.kind.with(kind);
+    line.commit.time = line.commit.time.max(time);
     line.arrays.push(array.into());
 }

@@ -19,6 +19,15 @@ pub(crate) struct Snapshot {
     pub ancestors: Vec<GroupInfo>,
 }
 
+impl Snapshot {
+    /// The id and the owner of the array or group that it was taken of. The root has none.
+    pub fn top(&self, prefix: &str) -> Option<(ArrayId, u32)> {
+        let group = self.groups.front().filter(|it| it.name == prefix);
+        let array = || self.arrays.named(prefix).map(|it| (it.id, it.access.owner));
+        group.map(|it| (it.id, it.access.owner)).or_else(array)
+    }
+}
+
 impl From<SnapshotInfo> for Snapshot {
     fn from(info: SnapshotInfo) -> Self {
         let SnapshotInfo { name, owner, version, created_s, arrays, groups, ancestors } = info;

@@ -25,6 +25,14 @@ pub enum CommitKind {
     Copy,
 }
 
+impl CommitKind {
+    /// That of a commit which does both. A copy may have to write some of its bytes.
+    #[must_use]
+    pub fn with(self, other: Self) -> Self {
+        if [self, other].contains(&Self::Copy) { Self::Copy } else { self.min(other) }
+    }
+}
+
 /// What one version did to one array. A step or a batch is one of these.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedCommit {

@@ -44,7 +44,9 @@ impl ScheduleChange {
     /// Turns down a change that no directory would make.
     pub fn check(&self, prefix: &str) -> Result<()> {
         const MAX_PREFIX_BYTES: usize = MAX_NAME_BYTES - MAX_SUFFIX_BYTES;
-        check_name(prefix).and(check_not_staged(&format!("{prefix}/")))?;
+        if !prefix.is_empty() {
+            check_name(prefix).and(check_not_staged(&format!("{prefix}/")))?;
+        }
         let problem = match self {
             _ if prefix.len() > MAX_PREFIX_BYTES => {
                 format!("a name that has a schedule has at most {MAX_PREFIX_BYTES} bytes")
@@ -67,7 +69,7 @@ impl ScheduleChange {
 /// A schedule, as users see it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScheduleInfo {
-    /// The array or group that it takes snapshots of.
+    /// The array or group that it takes snapshots of. Empty for the whole pool.
     pub prefix: String,
     /// Who made it. Its snapshots are that user's.
     pub owner: u32,
@@ -81,7 +83,7 @@ pub struct ScheduleInfo {
     pub kept: u32,
     /// The newest of them.
     pub newest: Option<String>,
-    /// The oldest, if there are too many.
+    /// The oldest, if there are too many and one has been taken under its present terms.
     pub surplus: Option<String>,
     /// Why its last attempt failed, if it did.
     pub failure: Option<Failure>,

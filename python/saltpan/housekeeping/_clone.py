@@ -1,5 +1,6 @@
 """A copy of an array or a group that shares its bytes: built hidden, and named in one commit."""
 
+import contextlib
 import os
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -33,7 +34,7 @@ def clone(pool: Pool, source: str, name: str) -> Array | Group:
     if not (source and name):
         raise ValueError("a copy needs the name of an array or a group, and a new name")
     _native.check_not_staged(f"{source}/")
-    _check_free(pool, name)
+    _check_free(pool, source, name)
     for _ in range(_ATTEMPTS):
         with pool.snapshot(source) as fixed:
             try:
@@ -64,16 +65,21 @@ def _clone(pool: Pool, fixed: Snapshot, source: str, name: str) -> Array | Group
             stage.revision.commit()
         except Error as error:
             if isinstance(error, Conflict):
-                _check_free(pool, name)
+                _check_free(pool, source, name)
             elif error.reason == "stage_lost":
                 _check_not_lost(fixed.values())
             raise
     return made
 
 
-def _check_free(pool: Pool, name: str) -> None:
-    if _staging.check_free(pool, name):
-        raise AlreadyExists(f"{name!r} exists; pick another name, or run `saltpan rm {name}`")
+def _check_free(pool: Pool, source: str, name: str) -> None:
+    """Whoever names a group may mean to copy into it, so the advice is never to delete that."""
+    with contextlib.suppress(AlreadyExists):
+        if not _staging.check_free(pool, name):
+            return
+    inside = f"{name}/{source.rpartition('/')[2]}"
+    example = "" if isinstance(pool._open_either(name), Array) else f", such as {inside!r}"
+    raise AlreadyExists(f"{name!r} exists; pick another name{example}")
 
 
 def _fill(fixed: Snapshot, pairs: Sequence[tuple[SavedArray, Array]]) -> None:

@@ -40,7 +40,7 @@ impl Directory {
                 });
             }
             CatalogChange::CreateSnapshot { name, prefix } => {
-                return self.snapshot((txn, user), name, prefix, budget);
+                return self.snapshot((txn, user), (name, prefix), false, budget);
             }
             CatalogChange::DeleteSnapshot { name, unchanged_since } => {
                 self.delete_snapshot(user, &name, unchanged_since)?;

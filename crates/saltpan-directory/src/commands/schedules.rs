@@ -1,5 +1,8 @@
 //! Schedules of snapshots. The leader's node sends what is due as changes of the schedule's own user,
 //! so they meet every check that the user's own would. A schedule's `turn` lets only one of them count.
+//!
+//! Each new snapshot pushes an old one out, so it is taken only if it is of the same dataset: the name
+//! has not passed to a stranger, and there still are arrays under it.
 
 use saltpan_proto::schedule::{
     Failure, MAX_FAILURE_CHARS, Retention, ScheduleChange, ScheduleInfo, ScheduleKey,
@@ -12,6 +15,7 @@ use crate::catalog::Schedule;
 use crate::footprint::weight_of_schedule;
 use crate::outcomes::Attempt;
 use crate::rules::names::{missing, not_owned};
+use crate::snapshot::Snapshot;
 
 const MAX_SCHEDULES_PER_USER: usize = 64;
 const MAX_GROUPS: usize = 1024;
@@ -32,7 +36,10 @@ impl Directory {
             ScheduleChange::Cancel { owner } => self.cancel_schedule(user, (owner, key.1))?,
             ScheduleChange::Take { turn, name, now_s } => {
                 self.check_turn(&key, turn, None)?;
-                let attempt = self.snapshot((txn, user), name.clone(), key.1.clone(), budget)?;
+                self.check_name_is_not_taken(&key)?;
+                let needs_arrays = self.kept_snapshots(&key).any(|it| it.arrays.len() > 0);
+                let names = (name.clone(), key.1.clone());
+                let attempt = self.snapshot((txn, user), names, needs_arrays, budget)?;
                 if matches!(attempt, Attempt::Published(_)) {
                     self.end_turn(&key, Some((name, now_s)));
                 }
@@ -92,6 +99,26 @@ impl Directory {
         refusal
     }
 
+    /// Anyone can take a name that has been deleted. It is still the schedule's if it is the same array or
+    /// group as in the last snapshot, or has the same owner, or is the schedule's user's.
+    fn check_name_is_not_taken(&self, key: &ScheduleKey) -> Result<()> {
+        let (uid, prefix) = key;
+        let then = self.kept_snapshots(key).rev().find_map(|it| it.top(prefix));
+        let now = self.arrays.tree.find(prefix).and_then(|id| self.arrays.get(id));
+        match then.zip(now) {
+            Some(((id, owner), now))
+                if now.id != id && ![owner, *uid].contains(&now.access.owner) =>
+            {
+                Err(Error::permission_denied(format!(
+                    "user {} has taken this name from user {owner}, so the old snapshots stay; to follow \
+                     the new owner, cancel the schedule and make another",
+                    now.access.owner
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn cancel_schedule(&mut self, user: &User, key: ScheduleKey) -> Result<()> {
         let (owner, prefix) = &key;
         if !self.catalog.schedules.contains_key(&key) {
@@ -148,14 +175,25 @@ impl Directory {
     }
 
     /// A snapshot that has been made again under the same name has another version.
-    fn still_kept<'a>(&'a self, it: &'a Schedule) -> impl Iterator<Item = &'a (String, Version)> {
+    fn still_kept<'a>(
+        &'a self,
+        it: &'a Schedule,
+    ) -> impl DoubleEndedIterator<Item = &'a (String, Version)> {
         let snapshots = &self.catalog.snapshots;
         it.taken.iter().filter(|(name, at)| snapshots.get(name).is_some_and(|it| it.version == *at))
     }
 
+    /// Oldest first.
+    fn kept_snapshots(&self, key: &ScheduleKey) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        let kept = self.catalog.schedules.get(key).into_iter().flat_map(|it| self.still_kept(it));
+        kept.filter_map(|(name, _)| self.catalog.snapshots.get(name).map(|it| &**it))
+    }
+
     fn describe_schedule(&self, (owner, prefix): &ScheduleKey, it: &Schedule) -> ScheduleInfo {
         let kept = Vec::from_iter(self.still_kept(it).map(|(name, _)| name));
-        let surplus = kept.first().filter(|_| kept.len() > it.retention.keep as usize);
+        // New terms delete nothing until a snapshot has been taken under them.
+        let has_too_many = it.next_s > 0 && kept.len() > it.retention.keep as usize;
+        let surplus = kept.first().filter(|_| has_too_many);
         ScheduleInfo {
             prefix: prefix.clone(),
             owner: *owner,

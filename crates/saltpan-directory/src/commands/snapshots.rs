@@ -34,11 +34,12 @@ struct Part {
 }
 
 impl Directory {
+    /// Unless it `needs_arrays`, a tree of empty groups will do.
     pub(crate) fn snapshot(
         &mut self,
         (txn, user): (TxnId, &User),
-        name: String,
-        prefix: String,
+        (name, prefix): (String, String),
+        needs_arrays: bool,
         budget: &StepBudget,
     ) -> Result<Attempt> {
         check_name(&name)?;
@@ -63,7 +64,8 @@ impl Directory {
         unfinished.has_met_arrays |= part.has_met_arrays;
         unfinished.has_met_readable |= !part.arrays.is_empty();
         let has_groups = !(unfinished.snapshot.groups.is_empty() && part.groups.is_empty());
-        let is_of_use = unfinished.has_met_readable || (has_groups && !unfinished.has_met_arrays);
+        let is_of_use = unfinished.has_met_readable
+            || (has_groups && !unfinished.has_met_arrays && !needs_arrays);
         if part.stops_at.is_none() && !is_of_use {
             return Err(Error::not_found(format!(
                 "there is no readable array under {:.80}; `saltpan ls` lists the arrays",

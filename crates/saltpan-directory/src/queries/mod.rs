@@ -141,7 +141,7 @@ impl Directory {
     fn history(&self, user: &User, id: ArrayId) -> Result<History> {
         self.arrays.check_not_in_doubt(id, None)?;
         self.arrays.check_may_read(self.arrays.existing(id)?, user)?;
-        Ok(self.arrays.commit_logs.history(id))
+        Ok(self.arrays.commit_logs.history(id, self.arrays.published_at(id)))
     }
 
     fn written(&self, user: &User, id: ArrayId, index: &Index) -> Result<Answer> {

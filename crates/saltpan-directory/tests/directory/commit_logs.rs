@@ -102,3 +102,28 @@ fn in_a_small_directory_the_longest_logs_give_way_and_stop_no_commit() {
     assert_eq!(lengths[0], 1);
     assert!(lengths[1..].iter().all(|it| (5..=6).contains(it)), "{lengths:?}");
 }
+
+/// SHA7.
+#[test]
+fn hidden_steps_are_one_line_at_the_version_that_names_the_array_and_a_rewrite_keeps_the_log() {
+    let mut pool = Pool::new(3);
+    let empty_bytes = pool.directory.footprint_bytes();
+    let (mut lines, mut array) = (Vec::new(), ArrayId(0));
+    for (replace, length) in [(false, 10), (true, 20)] {
+        array = pool.create(spec(".staging/a", &[length]));
+        (0..MAX_LOGGED_COMMITS + 5).for_each(|_| _ = pool.write(array, 0..length));
+        assert_eq!(logged(&pool, array), []);
+        let names = vec![(".staging/a".into(), "a".into())];
+        pool.edit(1, Edit::Rename { names, replace, inherit: true }).unwrap();
+        lines.insert(0, (pool.version(), length));
+        pool.restore();
+        let History { commits, forgotten } = history_for(&pool, 1, array).unwrap();
+        assert_eq!(Vec::from_iter(commits.iter().map(|it| (it.version, it.bytes))), lines);
+        assert_eq!(forgotten, Version(0));
+    }
+    pool.write(array, 0..3);
+    assert_eq!(logged(&pool, array), [3, 20, 10].map(|bytes| (CommitKind::Write, bytes)));
+    pool.catalog(1, CatalogChange::Delete { name: "a".into() }).unwrap();
+    pool.collect(&[]);
+    assert_eq!(pool.directory.footprint_bytes(), empty_bytes);
+}

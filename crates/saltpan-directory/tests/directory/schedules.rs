@@ -124,3 +124,67 @@ fn a_schedule_is_its_makers_alone_and_is_paid_for() {
     assert!(pool.status().users[&1].directory_bytes < with_it);
     assert_eq!(kind(change(&mut pool, 1, cancel)), ErrorKind::NotFound);
 }
+
+fn try_to_take(pool: &mut Pool, now_s: u64) -> Result<()> {
+    let due = take(pool, now_s);
+    change(pool, 1, due)
+}
+
+fn replace_group(pool: &mut Pool, uid: u32) {
+    pool.edit(0, Edit::Delete { name: "g".into(), recursive: true }).expect("it exists");
+    pool.edit(uid, Edit::create_group("g", None)).expect("the name is free");
+    let array = CatalogChange::Create { spec: spec("g/a", &[100]), mode: 0o644 };
+    pool.catalog(uid, array).expect("the group is theirs");
+}
+
+/// SHA1.
+#[test]
+fn a_strangers_use_of_a_deleted_name_pushes_no_snapshot_out() {
+    let mut pool = scheduled(1);
+    run(&mut pool, 1000);
+    replace_group(&mut pool, 2);
+    assert_eq!(try_to_take(&mut pool, 1100).unwrap_err().kind, ErrorKind::PermissionDenied);
+    set(&mut pool, 1, 1).unwrap();
+    assert_eq!(try_to_take(&mut pool, 1101).unwrap_err().kind, ErrorKind::PermissionDenied);
+    assert_eq!(snapshots(&pool), ["g@1000"]);
+
+    // Another schedule follows the new owner, also through their replacements, and then its own user.
+    change(&mut pool, 1, ScheduleChange::Cancel { owner: 1 }).unwrap();
+    set(&mut pool, 1, 1).unwrap();
+    for (uid, now_s) in [(2, 1200), (2, 1300), (1, 1400)] {
+        replace_group(&mut pool, uid);
+        run(&mut pool, now_s);
+    }
+    // A group that an operator has given away is the same one.
+    let gift = Edit::SetAccess { name: "g".into(), owner: Some(3), group: None, mode: None };
+    pool.edit(0, gift).unwrap();
+    run(&mut pool, 1500);
+    assert_eq!(snapshots(&pool), ["g@1000", "g@1500"]);
+}
+
+/// SHA1.
+#[test]
+fn an_emptied_group_pushes_no_snapshot_out() {
+    let mut pool = Pool::new(3);
+    pool.create_group("g");
+    set(&mut pool, 1, 1).unwrap();
+    run(&mut pool, 1000);
+    pool.create(spec("g/a", &[100]));
+    run(&mut pool, 1100);
+    pool.catalog(0, CatalogChange::Delete { name: "g/a".into() }).unwrap();
+    assert_eq!(try_to_take(&mut pool, 1200).unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!(snapshots(&pool), ["g@1100"]);
+}
+
+/// SHA6.
+#[test]
+fn new_terms_delete_nothing_before_a_snapshot_is_taken() {
+    let mut pool = scheduled(3);
+    [1000, 1100, 1200].into_iter().for_each(|now_s| run(&mut pool, now_s));
+    set(&mut pool, 1, 1).unwrap();
+    let ScheduleInfo { turn, surplus, .. } = schedules(&pool).remove(0);
+    assert_eq!(surplus, None);
+    assert!(change(&mut pool, 1, ScheduleChange::Trim { turn, name: "g@1000".into() }).is_err());
+    run(&mut pool, 1201);
+    assert_eq!(snapshots(&pool), ["g@1201"]);
+}

@@ -141,7 +141,9 @@ async fn take_turn(engine: &Engine, node: &Node, user: &User, it: &ScheduleInfo)
 
 /// The same schedule, now.
 async fn look_up(node: &Node, schedule: &ScheduleInfo) -> Option<ScheduleInfo> {
-    let answer = node.ask(Query::Schedules { after: Some((schedule.owner, String::new())) }).await;
+    // The user's first prefix may be empty, so the page starts at the end of the user before.
+    let after = schedule.owner.checked_sub(1).map(|uid| (uid, char::MAX.to_string()));
+    let answer = node.ask(Query::Schedules { after }).await;
     let Ok(Answer::Schedules(page)) = answer else { return None };
     page.items.into_iter().map(|(_, it)| it).find(|it| it.key() == schedule.key())
 }

@@ -32,6 +32,8 @@ pub(crate) struct Plan {
     pub deleted: Vec<ArrayId>,
     /// A batch that is sure to commit has yet to show its writes to an array that is deleted.
     pub must_wait: bool,
+    /// By the array that is rewritten, the hidden one that takes its place.
+    rewrites: BTreeMap<ArrayId, ArrayId>,
 }
 
 /// The part of a record that edits change.
@@ -73,6 +75,7 @@ impl<'a> Draft<'a> {
             entries: BTreeMap::new(),
             deleted: Vec::new(),
             must_wait: false,
+            rewrites: BTreeMap::new(),
         };
         let creator = Creator { user, umask: revision.umask.unwrap_or(PRIVATE_UMASK) };
         let (seed, fresh_id, vacated) = (fresh_id, Some(fresh_id), BTreeMap::new());
@@ -247,7 +250,7 @@ impl<'a> Draft<'a> {
 impl Directory {
     /// The tree must not have changed since the plan was made.
     pub(crate) fn apply_plan(&mut self, user: &User, plan: Plan) {
-        let Plan { tree, created, entries, deleted, .. } = plan;
+        let Plan { tree, created, entries, deleted, rewrites, .. } = plan;
         if user.operator && !created.is_empty() {
             self.catalog.operators.insert(user.uid);
         }
@@ -271,6 +274,7 @@ impl Directory {
                 record.last_catalog_change = version;
             });
         }
+        rewrites.into_iter().for_each(|(old, new)| self.log_rewrite(old, new));
         self.free_deleted(deleted);
     }
 }

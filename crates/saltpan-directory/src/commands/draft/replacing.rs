@@ -6,7 +6,7 @@ use super::Draft;
 
 impl Draft<'_> {
     /// A hidden array that replaces one which its maker could have overwritten is a rewrite of that.
-    /// Like a write, it leaves the permissions as they are, and the owner pays for what it adds.
+    /// Like a write, it leaves the permissions and the log as they are, and the owner pays for what it adds.
     /// Returns whether it is a rewrite of another user's array.
     pub(super) fn hand_over_rewrite(&mut self, id: ArrayId, name: &str) -> Result<bool> {
         let (before, user) = (&self.directory.arrays, self.user);
@@ -14,9 +14,9 @@ impl Draft<'_> {
         let Some((old, new)) = old.and_then(|it| before.get(it)).zip(before.get(id)) else {
             return Ok(false);
         };
-        let is_rewrite = (old.may_write(user) && old.access.owner != user.uid)
-            && (!new.is_group && before.tree.is_hidden(id) && self.access(id).owner == user.uid);
-        if !is_rewrite {
+        let is_rewrite = old.may_write(user) && !new.is_group && before.tree.is_hidden(id);
+        self.plan.rewrites.extend(is_rewrite.then_some((old.id, id)));
+        if !is_rewrite || old.access.owner == user.uid || self.access(id).owner != user.uid {
             return Ok(false);
         }
         let (was, is) = (old.owners_cost(), new.owners_cost());
