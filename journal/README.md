@@ -28,6 +28,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 |---|---|
 | [format-10](format-10.md) | Which encoding lets stored types grow, what does a commit pay for it, and why is the old state machine kept? |
 | [logs-and-schedules](logs-and-schedules.md) | Who wrote an array, who pays for remembering that, and who takes a scheduled snapshot? |
+| [other-users-in-schedules-logs-and-stores](other-users-in-schedules-logs-and-stores.md) | When may a schedule delete, what may a server take from outside its group, and which steps are commits? |
 | [rolling-upgrades](rolling-upgrades.md) | How do two releases share a pool, and how is the old one shut out afterwards? |
 | [commit-protocol](commit-protocol.md) | How is a commit saved, atomic, fenced and over in 10 s? |
 | [small-commits](small-commits.md) | Where does the time of a 4 KiB commit go? |

@@ -161,12 +161,13 @@ class Dataset:
         named = self.named_dims()
         own = {_join(at, dim) for at, group in self.groups.items() for dim in group.dims}
         own |= {each.path for each in self.variables if each.name in named[each.path]}
+        taken = {dim for dims in named.values() for dim in dims} | own | {*named}
         lengths: dict[str, int] = {}
         flat = {}
         for variable in self.variables:
             dims = [resolve(dim, variable.group, own) for dim in named[variable.path]]
             flat[variable.path] = tuple(
-                dim if lengths.setdefault(dim, n) == n else f"{dim}_{n}"
+                dim if lengths.setdefault(dim, n) == n else _other_dim(dim, n, taken)
                 for dim, n in zip(dims, variable.shape, strict=True)
             )
         return flat
@@ -176,15 +177,26 @@ class Dataset:
 
         Arrays need not name their axes, and one may have been appended to before its fellows.
         """
+        taken = {name for each in self.variables for name in (each.name, *(each.dims or ()))}
         lengths: dict[tuple[str, str], int] = {}
         named = {}
         for variable in self.variables:
             wanted = variable.dims or [f"dim_{axis}" for axis in range(len(variable.shape))]
             named[variable.path] = tuple(
-                dim if lengths.setdefault((variable.group, dim), n) == n else f"{dim}_{n}"
+                dim
+                if lengths.setdefault((variable.group, dim), n) == n
+                else _other_dim(dim, n, taken)
                 for dim, n in zip(wanted, variable.shape, strict=True)
             )
         return named
+
+
+def _other_dim(dim: str, length: int, taken: Container[str]) -> str:
+    """The name of a dimension's second length. One that is in use would bring its labels along."""
+    name = f"{dim}_{length}"
+    while name in taken:
+        name += "_"
+    return name
 
 
 def resolve(name: str, group: str, paths: Container[str]) -> str:

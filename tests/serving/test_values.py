@@ -255,3 +255,32 @@ def test_an_element_that_no_chunk_holds_is_left_out_and_named(stand_ins, pool):
     with served(stand_ins, "wide", "--chunk-size", "1KiB") as server:
         assert "text (one element" in xr.open_zarr(server.url, zarr_format=3).saltpan_left_out
         assert "left out: text" in server.log()
+
+
+@pytest.mark.parametrize("names", [("depth_2", "temp"), ("temp", "depth_2")])
+def test_a_second_length_takes_no_other_dimensions_labels(stand_ins, pool, names):
+    """SRV3."""
+    pool.create("d/depth", 3, dims=["depth"])[:] = 0, 10, 20
+    for name in names:
+        pool.create(f"d/{name}", 2, dims=["depth" if name == "temp" else name])[:] = 3000, 4000
+    with served(stand_ins, "d") as server:
+        assert xr.open_zarr(server.url, zarr_format=3).temp.dims == ("depth_2_",)
+    assert xr.open_dataset("d", engine="saltpan", pool=pool).temp.dims == ("depth_2_",)
+
+
+ENCODINGS = {
+    "packed": ("i2", [1, 30001], {"scale_factor": np.float32(0.0013)}),
+    "marked": ("S3", [b"ab", b"NA"], {"missing_value": b"NA"}),
+    "signed": ("u1", [255, 200], {"_Unsigned": "false", "_FillValue": np.uint8(255)}),
+    "control": ("i2", [1, 30001], {"scale_factor": 0.0013}),
+}
+
+
+@pytest.mark.open_bug("SRV2", raises=(AssertionError, OverflowError))
+@pytest.mark.parametrize("encoding", ENCODINGS)
+def test_xarray_decodes_a_served_variable_as_it_does_the_pools(stand_ins, pool, encoding):
+    dtype, values, attrs = ENCODINGS[encoding]
+    pool.create("d/v", 2, dtype, dims=["x"], attrs=attrs)[:] = values
+    wanted = xr.open_dataset("d", engine="saltpan", pool=pool).v.to_numpy().tolist()
+    with served(stand_ins, "d") as server:
+        assert repr(xr.open_zarr(server.url, zarr_format=3).v.to_numpy().tolist()) == repr(wanted)

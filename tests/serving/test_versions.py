@@ -175,3 +175,18 @@ def test_a_server_without_its_node_fails_every_client(start_pool):
         stand_ins.kill(3)
         all_fail(opened, 503)
         assert get(server.latest)[0] == 503
+
+
+@pytest.mark.waits
+def test_a_version_that_the_pool_has_given_up_is_expired(start_pool):
+    """SRV5."""
+    stand_ins = start_pool(6, "--programs-only", 1, "--flash", "32MiB")
+    array = stand_ins.connect(0).create("bay/sst", 30 << 20, "u1", dims=["x"])
+    array[:] = noise(0, len(array))
+    with served(stand_ins, "bay", node=5) as server:
+        stand_ins.kill(5)
+        for seed in range(1, 6):  # The flash has no room for three versions.
+            array[:] = noise(seed, len(array))
+        stand_ins.up()
+        wait_until(lambda: get(f"{server.url}/sst/c/0")[0] == 591, "the version to be gone")
+        assert get(f"{server.newest()}/sst/c/0")[0] == 200

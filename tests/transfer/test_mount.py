@@ -136,6 +136,15 @@ def test_a_subgroup_has_the_coordinates_of_its_dataset(pool, mount):
         assert (file.title, file.variables) == ("none yet", {})
 
 
+def test_a_colleague_cannot_name_a_private_array_into_a_subgroups_file(pool, mount):
+    """SRV1."""
+    pool.create("top/x", 2, dims=["x"], attrs={"bounds": "secret"}, mode=0o666)
+    pool.create("top/secret", (2, 2), dims=["x", "n"], mode=0o600)
+    pool.create("top/run/u", 2, dims=["x"])
+    with netCDF4.Dataset(mount / "top/run.nc") as file:
+        assert [*file.variables] == ["u", "x"]
+
+
 @pytest.mark.parametrize(("names", "version"), [("u", b"CDF\2"), ("uv", b"CDF\5")])
 def test_the_last_value_of_a_vast_dataset_is_in_its_place(pool, mount, names, version):
     for value, name in enumerate(names, 1):

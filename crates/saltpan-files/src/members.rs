@@ -1,6 +1,6 @@
 //! Which arrays a file shows.
 
-use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
+use saltpan_client::{Access, ArrayInfo, Error, GroupInfo, Listing, Result};
 use serde_json::Value;
 
 use crate::classic::{Declared, last_part};
@@ -14,19 +14,36 @@ pub(crate) enum Lengths {
     Exact,
 }
 
+/// Who reads a file with this user's rights.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Readers {
+    /// Only this user, who is shown every coordinate.
+    Own,
+    /// Others too.
+    Lent,
+}
+
 /// A file's arrays, in its order.
 pub(crate) struct Members<'a> {
     /// None for the file of one array.
     pub(crate) group: Option<&'a GroupInfo>,
     pub(crate) arrays: Vec<&'a ArrayInfo>,
+    /// Those of the groups above that it would have, but for [`may_bring_in`].
+    pub(crate) withheld: Vec<&'a ArrayInfo>,
 }
 
 impl<'a> Members<'a> {
     pub(crate) fn of_array(tree: &'a Listing, name: &str) -> Result<Self> {
-        Ok(Self { group: None, arrays: vec![tree.array(name).ok_or_else(|| gone(name))?] })
+        let arrays = vec![tree.array(name).ok_or_else(|| gone(name))?];
+        Ok(Self { group: None, arrays, withheld: Vec::new() })
     }
 
-    pub(crate) fn of_group(tree: &'a Listing, name: &str, lengths: Lengths) -> Result<Self> {
+    pub(crate) fn of_group(
+        tree: &'a Listing,
+        name: &str,
+        lengths: Lengths,
+        readers: Readers,
+    ) -> Result<Self> {
         let group = tree.group(name).ok_or_else(|| gone(name))?;
         let mut arrays =
             Vec::from_iter(tree.arrays.iter().filter(|it| parent(&it.spec.name) == name));
@@ -35,8 +52,8 @@ impl<'a> Members<'a> {
             arrays.iter().map(|it| it.access.owner).chain(groups.map(|it| it.access.owner));
         check_is_dataset(group, owners)?;
         arrays.sort_by_key(|it| it.position);
-        let mut members = Self { group: Some(group), arrays };
-        members.inherit(tree, group, lengths);
+        let mut members = Self { group: Some(group), arrays, withheld: Vec::new() };
+        members.inherit(tree, group, lengths, readers);
         Ok(members)
     }
 
@@ -47,8 +64,14 @@ impl<'a> Members<'a> {
     }
 
     /// Adds the coordinates, and their bounds, that a subgroup has from the dataset around it.
-    fn inherit(&mut self, tree: &'a Listing, mut home: &'a GroupInfo, lengths: Lengths) {
-        let mut axes = Vec::new();
+    fn inherit(
+        &mut self,
+        tree: &'a Listing,
+        mut home: &'a GroupInfo,
+        lengths: Lengths,
+        readers: Readers,
+    ) {
+        let (mut axes, variables) = (Vec::new(), self.arrays.clone());
         for ArrayInfo { spec, .. } in &self.arrays {
             for (dim, &length) in spec.dims.iter().flatten().zip(&spec.shape) {
                 if axes.iter().all(|(other, _)| other != dim) && !self.has(dim) {
@@ -69,8 +92,17 @@ impl<'a> Members<'a> {
                     continue;
                 };
                 let fits = lengths == Lengths::Unknown || found.spec.shape == [length];
-                if fits && found.spec.dims == Some(vec![dim]) {
+                if !fits || found.spec.dims.as_deref() != Some(std::slice::from_ref(&dim)) {
+                    continue;
+                }
+                let mut along = variables
+                    .iter()
+                    .filter(|it| it.spec.dims.iter().flatten().any(|it| *it == dim));
+                if readers == Readers::Own || along.any(|it| may_bring_in(it.access, found.access))
+                {
                     self.add_coordinate(tree, home, found);
+                } else {
+                    self.withheld.push(found);
                 }
             }
         }
@@ -80,8 +112,10 @@ impl<'a> Members<'a> {
         let attrs: Value = serde_json::from_str(&coordinate.spec.attrs).unwrap_or_default();
         self.arrays.push(coordinate);
         for name in ["bounds", "climatology"].into_iter().filter_map(|key| attrs[key].as_str()) {
-            if !name.contains('/') && !self.has(name) {
-                self.arrays.extend(tree.array(&join(&home.name, name)));
+            let is_new = !name.contains('/') && !self.has(name);
+            match tree.array(&join(&home.name, name)).filter(|_| is_new) {
+                Some(it) if may_bring_in(coordinate.access, it.access) => self.arrays.push(it),
+                found => self.withheld.extend(found),
             }
         }
     }
@@ -89,6 +123,17 @@ impl<'a> Members<'a> {
     fn has(&self, part: &str) -> bool {
         self.arrays.iter().any(|it| last_part(&it.spec.name) == part)
     }
+}
+
+/// Whether an array's dimensions or attributes may bring in one from outside the group. Whoever can
+/// change them could name any, so each of those users must be able to read the one that is `named`.
+fn may_bring_in(naming: Access, named: Access) -> bool {
+    let is_public = named.mode & 0o044 == 0o044;
+    let group_reads = is_public || (naming.group == named.group && named.mode & 0o040 != 0);
+    // An owner is in their array's Unix group, unless an operator has chosen otherwise.
+    let trusted = [0, rustix::process::geteuid().as_raw(), named.owner];
+    let is_for_trusted = trusted.contains(&naming.owner) && naming.mode & 0o020 == 0;
+    (group_reads || is_for_trusted) && (is_public || naming.mode & 0o002 == 0)
 }
 
 /// Fails if the `owners` of a group's children share only a folder.

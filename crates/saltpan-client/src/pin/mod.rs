@@ -88,6 +88,16 @@ impl Pin {
             self.version
         )))
     }
+
+    /// Whether an array is known to have lost this version for good, as it can while the node is away.
+    /// It does not wait for a node that has yet to come back.
+    pub fn has_lost(&self, array: ArrayId) -> bool {
+        let Ok(held) = self.held.get() else { return false };
+        let is_own = |part: &&Part| part.arrays.contains(&array);
+        let is_away = lock(&held.parts).iter().find(is_own).map(|it| it.remote.link.is_broken());
+        let is_gone = || matches!(Self::new(&held.pool, &[array], self.version), Ok(None));
+        is_away.is_none_or(|is_away| !is_away && is_gone())
+    }
 }
 
 impl Held {

@@ -54,7 +54,7 @@ pub(super) struct Variable {
 impl Schema {
     pub(super) fn of(attrs: &str, layout: &str, arrays: &[ArraySpec], external: &[usize]) -> Self {
         let (mut variables, mut left_out) = (Vec::new(), Vec::new());
-        let mut lengths = Axes::default();
+        let mut lengths = Axes::among(arrays);
         for (array, spec) in arrays.iter().enumerate() {
             let name = last_part(&spec.name);
             match Variable::of(array, spec, &mut lengths) {

@@ -7,7 +7,7 @@ use saltpan_client::{ArrayId, ArraySpec, Axis, Index, Listing, PinnedTree, Resul
 
 use super::names::{Form, Names, Place};
 use crate::layout::Layout;
-use crate::members::{Lengths, Members};
+use crate::members::{Lengths, Members, Readers};
 use crate::shared_pin::SharedPin;
 use crate::{classic, npy};
 
@@ -38,7 +38,7 @@ impl File {
     pub(super) fn open(names: &Names, place: &Place) -> Result<Self> {
         let PinnedTree { listing, changes, pin } =
             names.pin(place, |listed| Ok(members(listed, place, Lengths::Unknown)?.sorted()))?;
-        let Members { group, arrays } = members(&listing, place, Lengths::Exact)?;
+        let Members { group, arrays, .. } = members(&listing, place, Lengths::Exact)?;
         let change_of =
             |name: &str| changes[listing.arrays.partition_point(|it| it.spec.name.as_str() < name)];
         let changes = Vec::from_iter(arrays.iter().map(|it| (it.id, change_of(&it.spec.name))));
@@ -112,7 +112,7 @@ impl File {
 fn members<'a>(tree: &'a Listing, place: &Place, lengths: Lengths) -> Result<Members<'a>> {
     match place.form {
         Form::Array => Members::of_array(tree, &place.name),
-        _ => Members::of_group(tree, &place.name, lengths),
+        _ => Members::of_group(tree, &place.name, lengths, Readers::Own),
     }
 }
 

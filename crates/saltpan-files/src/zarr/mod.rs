@@ -10,11 +10,12 @@ mod grid;
 mod json;
 mod tree;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use saltpan_client::{
-    ArrayId, ArrayInfo, Index, Listing, PinnedTree, Pool, Reach, Result, Version,
+    ArrayId, ArrayInfo, Error, ErrorKind, Index, Listing, PinnedTree, Pool, Reach, Result, Version,
 };
 
 use self::documents::{Described, Documents};
@@ -90,8 +91,13 @@ struct Contents {
 impl ZarrStore {
     /// The version that a name has now.
     pub fn open(pool: &Pool, name: &str, options: &ZarrOptions) -> Result<Self> {
+        // What is withheld is not pinned, so the pinned listing no longer has it.
+        let withheld = RefCell::new(Vec::new());
         let choose = |listed: &Listing| {
             let folders = folders(listed, name, Lengths::Unknown)?;
+            withheld.replace(
+                folders.iter().flat_map(|it| &it.withheld).map(|it| why_withheld(it)).collect(),
+            );
             let arrays = folders.iter().flat_map(|it| &it.arrays).map(|&(_, array)| array.clone());
             let mut arrays = Vec::from_iter(arrays);
             arrays.sort_by(|one, other| one.spec.name.cmp(&other.spec.name));
@@ -101,7 +107,11 @@ impl ZarrStore {
         let changes =
             listing.arrays.iter().zip(changes).map(|(array, it)| (array.id, it.last_change));
         Ok(Self {
-            contents: Contents::of(&folders(&listing, name, Lengths::Exact)?, options),
+            contents: Contents::of(
+                &folders(&listing, name, Lengths::Exact)?,
+                withheld.take(),
+                options,
+            ),
             changes: changes.collect(),
             pin: pin.into(),
         })
@@ -156,18 +166,33 @@ impl ZarrStore {
     }
 
     /// Fills all of `out`, which has the chunk's size. The pool checks the user's rights each time.
+    /// A version that is gone for good is `NotFound`.
     pub fn read(&self, chunk: ZarrChunk, out: &mut [u8]) -> Result<()> {
         let (values, padding) = out.split_at_mut(chunk.value_bytes);
         padding.fill(0);
-        self.pin.get().read(vec![(chunk.array, chunk.index)])?.read_into(0, 0, values)
+        let pin = self.pin.get();
+        let read = pin.read(vec![(chunk.array, chunk.index)]);
+        read.and_then(|txn| txn.read_into(0, 0, values)).map_err(|error| {
+            match error.kind == ErrorKind::Unavailable && pin.has_lost(chunk.array) {
+                true => Error::not_found(
+                    "the pool gave this version up while the server's node was away; ask `latest`",
+                ),
+                false => error,
+            }
+        })
     }
 }
 
+fn why_withheld(array: &ArrayInfo) -> String {
+    let name = &array.spec.name;
+    format!("{name} (it lies outside, and is closed to some who may change what names it)")
+}
+
 impl Contents {
-    fn of(folders: &[Folder<'_>], options: &ZarrOptions) -> Self {
-        let mut contents = Self { formats: options.formats.clone(), ..Self::default() };
+    fn of(folders: &[Folder<'_>], left_out: Vec<String>, options: &ZarrOptions) -> Self {
+        let mut contents = Self { formats: options.formats.clone(), left_out, ..Self::default() };
         let (mut documents, mut root) = (Documents::new(&options.formats), Fields::new());
-        for Folder { path, group, arrays } in folders {
+        for Folder { path, group, arrays, .. } in folders {
             contents.children.insert(path.clone(), Vec::new());
             let stored = group.map_or("", |it| &it.attrs);
             let attributes = json::attributes(stored, NotFinite::Bare).unwrap_or_else(|| {
@@ -181,7 +206,7 @@ impl Contents {
                 }
                 None => root = attributes,
             }
-            let mut axes = Axes::default();
+            let mut axes = Axes::among(arrays.iter().map(|(_, it)| &it.spec));
             for (path, array) in arrays {
                 match describe(&mut documents, &mut axes, path, array, options.chunk_bytes) {
                     Ok(grid) => {

@@ -6,7 +6,7 @@ use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 
 use super::documents::NAMES;
 use crate::classic::last_part;
-use crate::members::{Lengths, Members, check_is_dataset};
+use crate::members::{Lengths, Members, Readers, check_is_dataset};
 use crate::paths::{join, parent};
 
 /// A group of the store.
@@ -17,6 +17,8 @@ pub(super) struct Folder<'a> {
     pub(super) group: Option<&'a GroupInfo>,
     /// Each with its path, in the dataset's order.
     pub(super) arrays: Vec<(String, &'a ArrayInfo)>,
+    /// See [`Members::withheld`].
+    pub(super) withheld: Vec<&'a ArrayInfo>,
 }
 
 /// The groups at and under a name, each after its parent. The root has the coordinates that it inherits.
@@ -27,7 +29,7 @@ pub(super) fn folders<'a>(
 ) -> Result<Vec<Folder<'a>>> {
     let root = match (tree.array(name), tree.group(name)) {
         (Some(_), _) => Members::of_array(tree, name)?,
-        (_, Some(_)) => Members::of_group(tree, name, lengths)?,
+        (_, Some(_)) => Members::of_group(tree, name, lengths, Readers::Lent)?,
         _ => {
             let why = format!("there is no array or group {name:?}; `saltpan ls` shows the names");
             return Err(Error::not_found(why));
@@ -37,7 +39,7 @@ pub(super) fn folders<'a>(
     tree.arrays.iter().for_each(|it| arrays_in.entry(parent(&it.spec.name)).or_default().push(it));
     tree.groups.iter().for_each(|it| groups_in.entry(parent(&it.name)).or_default().push(it));
     let (mut waiting, mut folders) = (vec![(String::new(), root)], Vec::new());
-    while let Some((path, Members { group, arrays })) = waiting.pop() {
+    while let Some((path, Members { group, arrays, withheld })) = waiting.pop() {
         let groups = group.and_then(|it| groups_in.remove(it.name.as_str())).unwrap_or_default();
         if let Some(group) = group.filter(|_| !path.is_empty()) {
             let owners = arrays.iter().map(|it| it.access.owner);
@@ -49,10 +51,10 @@ pub(super) fn folders<'a>(
         for (group, path) in groups.into_iter().zip(paths.by_ref()) {
             let mut arrays = arrays_in.remove(group.name.as_str()).unwrap_or_default();
             arrays.sort_by_key(|it| it.position);
-            waiting.push((path, Members { group: Some(group), arrays }));
+            waiting.push((path, Members { group: Some(group), arrays, withheld: Vec::new() }));
         }
         let arrays = paths.zip(arrays).collect();
-        folders.push(Folder { path, group, arrays });
+        folders.push(Folder { path, group, arrays, withheld });
     }
     Ok(folders)
 }
