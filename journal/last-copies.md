@@ -53,3 +53,8 @@ So a second `stage` of an archived array reads the store again. `stage --keep` l
 
 `--overlap last` replaced steps, but compared a depth or a mask with the stored one, which rested on the same changed file.
 To let the last file always win would accept another grid in silence. So only a variable that is stale, by ARK3's check, and has never been written to, gives way, with a warning.
+
+## A count of `stage` that was one chunk short
+
+Under load, a test of `stage` with bad files once counted a chunk too few. The likely cause, from reading the code, since it did not show again: one chunk's fault drops the futures of the others.
+A dropped load leaves its piece being written, and the retry's insert neither writes it nor waits for it. A `stage` now runs each load in a task of its own, which the retry joins.

@@ -93,7 +93,15 @@ pub(super) async fn keep(
     chunk: StoredChunk,
     purpose: Purpose,
 ) -> Result<bool, SourceFault> {
-    Ok(ask(node, &Request { chunk, bytes: 0..0, purpose }).await?.0)
+    let request = Request { chunk, bytes: 0..0, purpose };
+    if purpose != Purpose::Demand {
+        return Ok(ask(node, &request).await?.0);
+    }
+    // Another chunk's fault drops this future. The load must go on, so that the next call waits for it,
+    // and does not take pieces that are still being written for ones that had no room.
+    let ((done, answer), own) = (tokio::sync::oneshot::channel(), node.clone());
+    node.host.spawn(async move { drop(done.send(ask(&own, &request).await)) });
+    Ok(answer.await.map_err(|_| SourceFault::Unavailable("the node is stopping".into()))??.0)
 }
 
 /// A chunk's bytes from its file.
