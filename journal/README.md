@@ -166,6 +166,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [quick-answers](quick-answers.md) | How does a mistake show in minutes, and a known issue fail in only one way? |
 | [audit-0.3](audit-0.3.md) | What did an independent search for wrong answers find before 0.3, and what did it not reach? |
 | [datasets](datasets.md) | How do netCDF, Zarr and xarray map onto arrays? |
+| [swapping-around-tiles](swapping-around-tiles.md) | What does an archiving move of a chunk that is written meanwhile? |
 | [archiving](archiving.md) | How do cold arrays leave the flash, and when may their store be deleted? |
 | [last-copies](last-copies.md) | What guards a file or a store that is the only copy? |
 | [external-extents](external-extents.md) | How are netCDF and Zarr files read where they lie? |

@@ -122,6 +122,43 @@ def test_what_is_written_meanwhile_stays_and_the_rest_is_freed(pool, meanwhile):
     assert done.archived_bytes == old.nbytes - 101 * 4096
 
 
+@pytest.mark.parametrize("value", [7, np.nan], ids=["stored", "fill"])
+@pytest.mark.parametrize(
+    "start", ["in place", "archived", "in tiles"], ids=["ark6", "ark7", "flash"]
+)
+def test_all_around_tiles_that_are_written_meanwhile_moves_to_the_new_store(
+    pool, folder, meanwhile, start, value
+):
+    old = write_steps(folder, values := field(shape=(8, 400, 500)), 4)
+    import_files(pool, old, "d", along="time", in_place=True)
+    array, is_written = pool.open("d/temp"), np.zeros(values.shape, bool)
+    if start == "archived":
+        old += Path(archive(pool, "d", to="files").url).glob("temp/c/*/*/*")
+        assert array.archived_bytes == values.nbytes
+    elif start == "in tiles":
+        for x in range(0, 500, 125):
+            array[..., x : x + 125] = values[..., x : x + 125] = field(shape=(8, 400, 125))
+
+    def write():
+        for box in np.s_[:, 10:200, 30:90], np.s_[3:6, 150:, 80:300], np.s_[1, 7], np.s_[7, 0, 9]:
+            array[box] = values[box] = value
+            is_written[box] = True
+
+    meanwhile(write)
+    done = archive(pool, "d", to="files")
+    assert done.archived_bytes == array.external_bytes == values[~is_written].nbytes
+    assert done.left_bytes <= values[is_written].nbytes
+    for path in old:
+        path.unlink(missing_ok=True)
+    # Nothing has read the new store, so only bytes that rest on it can miss its chunks.
+    (store := Path(done.url)).rename(away := store.with_name("away"))
+    for at in (0, 0, 0), (0, 100, 29), (4, 100, 90), (7, 399, 499):
+        with pytest.raises(saltpan.RangeLost, match=store.parent.name):
+            array[at]
+    away.rename(store)
+    np.testing.assert_array_equal(array[:], values)
+
+
 def test_an_array_that_is_cut_and_regrown_meanwhile_is_not_swapped(pool, meanwhile):
     array, values = saved(pool)
 

@@ -182,7 +182,10 @@ def test_a_success_means_that_no_old_file_is_needed(pool, folder, monkeypatch, i
     describe, tile = _metadata.describe, np.s_[:, 10:200, 30:90]
 
     def write_a_tile(*args):
+        """The second archiving takes it and all around it to a store of its own."""
+        patch.undo()
         pool.open("d/temp")[tile] = values[tile] = value
+        archive(pool, "d", to="files")
         return describe(*args)
 
     with monkeypatch.context() as patch:

@@ -321,10 +321,35 @@ impl VersionedMap {
         if let Some(written) = self.written_if_unchanged(&piece.bytes, read_at) {
             return self.remap_whole(edit, piece, written);
         }
+        self.remap_runs(edit, piece, |segment| segment.born <= read_at);
+    }
+
+    /// Moves each run and tile in `piece` that was last written by `read_at`, whatever lies between
+    /// them. Tiles must have been split along the piece, so the map gets no more entries.
+    pub fn remap_unwritten(&mut self, edit: &mut Edit, piece: &Piece, read_at: Version) {
+        self.remap_runs(edit, piece, |segment| segment.written <= read_at);
+        let (grid, budget) = (self.live.grid(), StepBudget::unlimited());
+        let all = grid.tile_of_run(piece);
+        let tiles = self.live.tiles_within(&piece.bytes, &budget).into_iter();
+        let moved = tiles.filter(|(old, _)| old.written <= read_at).filter_map(|(old, part)| {
+            Some((grid.restrict(&all, &grid.bounds(&part), &part.span)?, old.writes()))
+        });
+        for (tile, written) in Vec::from_iter(moved) {
+            let written = self.note_merged(written);
+            self.unmap(edit, &tile, &budget);
+            match self.live.grid().as_run(&tile) {
+                Some(run) => self.put(edit, &run, written),
+                None => self.put_tile(edit, (&tile, None), written),
+            }
+        }
+    }
+
+    /// Moves the segments in `piece` that are `chosen`, and joins those that are neighbours.
+    fn remap_runs(&mut self, edit: &mut Edit, piece: &Piece, chosen: impl Fn(&Segment) -> bool) {
         let mut runs: Vec<(Range<u64>, Range<Version>)> = Vec::new();
         for segment in self.live.within(piece.bytes.clone()) {
             match runs.last_mut() {
-                _ if segment.born > read_at => {}
+                _ if !chosen(&segment) => {}
                 Some((run, written)) if run.end == segment.start => {
                     run.end = segment.bytes().end;
                     *written = spanning(written.clone(), segment.written..segment.written);

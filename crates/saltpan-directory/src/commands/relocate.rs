@@ -149,7 +149,11 @@ impl Directory {
             whole
                 .iter()
                 .for_each(|piece| array.map.remap_whole(&mut edit, piece, Version(0)..written));
-            others.iter().for_each(|piece| array.map.remap(&mut edit, piece, read_at));
+            others.iter().for_each(|piece| match archival {
+                // What stayed might rest on a file or a store that its owner is about to retire.
+                Some(_) => array.map.remap_unwritten(&mut edit, piece, read_at),
+                None => array.map.remap(&mut edit, piece, read_at),
+            });
             tiles.iter().for_each(|tile| array.map.remap_tile(&mut edit, tile, read_at));
             array.open_epoch(edit.version);
         });
