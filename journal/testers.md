@@ -79,6 +79,7 @@ They did not reach an unprivileged user, power cuts or memory caps. Later change
 At `cc5883bc` and `01c7d227`, with clones, archives, serving and the log, a tester made [22 recorded runs](../bench/results/record-check-0.4.md) at a load of 120 to 210. None lost a byte or gave a wrong value, and two raised alarms.
 One was RCK6. In the other (RCK7, history seed 77307) a node got no lock for 10.03 s, against the limit of 10. Its small commits seem to have queued behind its own commit of thousands of extents. The machine's load is the likely cause, but that is not shown.
 That tester also found three tests that had become weaker, which are mended. One mutation of the record, an end call of 11 s, is missed if its node happens to be paused (RCK8).
+While the fuzzer's new attack `raw-small-reads` was in the deck of CI's seed, it paused victims for 1.2 s, with the disk 0.9 s late. That is SEC39. Reads name no payer, so drives do not pace them; that this is the cause is a guess.
 No tester has tried rolling upgrades, the packages, the fix of UNS6, or the fixes of the ARK, SHA and SRV finds.
 
 No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds. Nor has any tried stand-ins under cgroup v2.
@@ -93,6 +94,7 @@ Each was seen once, or comes from reading.
 
 - `python -m tests.record --seed 7131 --nodes 5 --seconds 40` at `a57466c0` broke promise 37: a view whose version was gone died after 89 s, not within 75. That fits the 90 s that a load waits if it began while its node was down.
   Why the version was gone after a reboot of seconds is not known. A served version was once lost in outages of 7 s, too (SRV6).
+- The simulation's seed 14000609, at `b2aa233e` with [one change](swapping-around-tiles.md), broke Progress: a leader whose disk turned slow gave way after 9 s, and a begin raised `Unavailable` just before.
 - `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
 - A threaded C program that forks was once killed for memory, on a node of 256 MiB under faults.
 - After faults, users were charged up to 11.5 MiB of dead bytes on a quota of 48 MiB. Which old version kept them was not found.
