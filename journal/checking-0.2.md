@@ -1,7 +1,7 @@
 # Checking release 0.2
 
 **Problem.** This round changed how data is protected, how views are filled and what a commit is. So someone who wrote none of that code
-checked the [list of promises](../docs/promises.md) against the documents and the tests, and ran the [history checker](history-checker.md) and the simulation on new seeds.
+checked the [list of promises](../tests/promises.toml) against the documents and the tests, and ran the [history checker](history-checker.md) and the simulation on new seeds.
 The aim was no violation, and no stall of commits over 3 s on real processes. **That aim was missed.** One run read wrong bytes, and that bug is fixed.
 After the fix no run read a wrong byte or lost a commit, but both hours had violations of service, and stalls of up to 5.7 s.
 
@@ -24,7 +24,7 @@ python -m tests.history run DIR --seed 18102 --seconds 3600 --memory 1GiB \
 | Eight machines, after the testers' fixes | `129ab89` | 627 | 52,655 | 17 | 0 | **1** | 2.2 | 0 | 22; 79 |
 | One machine, likewise, with the first seed | `129ab89` | 581 | 95,386 | 44 | 0 | 0 | 2.4 | 0 | 10; 15 |
 
-Transactions leave out those of the [large loads](../docs/promises.md#large-loads). Stalls and reads are of nodes that no fault had touched, and a stall counts once for each node.
+Transactions leave out those of the [large loads](../tests/README.md#the-history-checker). Stalls and reads are of nodes that no fault had touched, and a stall counts once for each node.
 The second read is of the large loads, and at its worst always of one array of 3.8 MB that is cut into very many pieces.
 
 The one machine has 32 virtual cores and one disk. The eight have two cores each, which were 85 to 90% busy. Their hour had 9 power cuts to all and 27 to two,

@@ -3,7 +3,7 @@
 **Problem.** Series, overlays, one-entry writes, `truncate` and `restore` all changed how the map is edited. The history checker never
 shortens or restores an array, and was not made to send many ranks across each other's writes. Someone who wrote none of that code checked it.
 
-**How.** `tests/history/crossing.py` takes the history checker's faults and brings its own load ([what it does](../docs/promises.md#crossing-writes)).
+**How.** `tests/history/crossing.py` takes the history checker's faults and brings its own load ([what it does](../tests/README.md#the-history-checker)).
 We first meant to stamp each cell and search for an order. That cannot tell written zeros apart, and zeros are the hard case, since an overlay has to store them
 where a map leaves a hole. So it replays the commits by their versions, and compares checksums. A commit whose answer was lost has only bounds on its version;
 the reads that fall between those and differ are counted as not checked, which is about 1 in 500, and 1 in 100 at the worst.

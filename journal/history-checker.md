@@ -3,7 +3,7 @@
 **Problem.** The [simulation](simulation.md) does not run the client, the gateway, the sockets or a real
 disk, and its checker was written with the code, so it may share the code's mistakes. `tests/history/` was
 written from the documents alone. It uses only the Python package and the `saltpan` command, against real
-processes. [docs/promises.md](../docs/promises.md#the-history-checker) has the commands.
+processes. [tests/README.md](../tests/README.md#the-history-checker) has the commands.
 
 The design and the first three bugs are told from the code and its commits. No other design was measured.
 

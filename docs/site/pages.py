@@ -8,10 +8,11 @@ import posixpath
 import re
 from pathlib import Path
 
+import promise_index
 from mkdocs.structure.files import File
 
 ROOT = Path(__file__).parents[2]
-DOCUMENTS = ["*.md", "docs/*.md", "journal/*.md"]
+DOCUMENTS = ["*.md", "docs/*.md", "journal/*.md", "tests/README.md"]
 LINK = re.compile(r"\]\((?!https?:|#)([^)#\s]+)")
 UNSEARCHED = "---\nsearch: {exclude: true}\n---\n"
 # The journal is history. It should not hide the manuals.
@@ -40,7 +41,7 @@ def on_files(files, config):
             files.append(File.generated(config, address, abs_src_path=str(ROOT / name)))
             continue
         text = _page(name)
-        if name.endswith(".md") or (ROOT / name).is_dir():
+        if name.endswith(".md") or name == promise_index.SOURCE or (ROOT / name).is_dir():
             text = LINK.sub(lambda link, source=address: relink(source, link), text)
         files.append(File.generated(config, address, content=text))
     return files
@@ -58,6 +59,8 @@ def _address(name):
 
 def _page(name):
     path = ROOT / name
+    if name == promise_index.SOURCE:
+        return promise_index.page()
     if (path / "README.md").exists():
         return _page(f"{name}/README.md")
     if path.is_dir():

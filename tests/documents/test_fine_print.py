@@ -1,4 +1,4 @@
-"""Promises that the documents make in passing. docs/promises.md lists them all."""
+"""Promises that the documents make in passing. tests/promises.toml lists them all."""
 
 import re
 import signal
@@ -11,18 +11,6 @@ import pytest
 
 import saltpan
 from standins import COMMAND, MIB, noise, wait_until
-
-ROOT = Path(__file__).parents[2]
-
-
-def test_every_test_that_the_list_of_promises_names_exists():
-    named = re.findall(r"`(\S+)::(\w+)`", (ROOT / "docs" / "promises.md").read_text())
-    assert len(named) > 100
-    for place, name in named:
-        crate = ROOT / "crates" / f"saltpan-{place}"
-        files = crate.rglob("*.rs") if crate.is_dir() else [ROOT / "tests" / place]
-        defined = re.compile(rf"(fn |def test_){name}\(")
-        assert any(defined.search(file.read_text()) for file in files), f"{place}::{name}"
 
 
 @pytest.mark.parametrize("racks", [(0, 1), (2, 4)])

@@ -1,4 +1,4 @@
-"""Short runs of the history checker on eight real nodes. For long ones, see docs/promises.md."""
+"""Short runs of the history checker on eight real nodes. For long ones, see tests/README.md."""
 
 import json
 import os

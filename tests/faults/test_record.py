@@ -1,4 +1,4 @@
-"""A short run of the record checker. For long ones, see docs/promises.md."""
+"""A short run of the record checker. For long ones, see tests/README.md."""
 
 import json
 import os

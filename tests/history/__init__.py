@@ -1,7 +1,7 @@
 """Records what clients send and get back while nodes fail, and checks it against the promises.
 
 Written from the documents alone: it uses only the public Python interface and the `saltpan`
-command. `python -m tests.history --help` lists the commands, and docs/promises.md explains them.
+command. `python -m tests.history --help` lists the commands, and tests/README.md explains them.
 
     layout, stamps     the arrays, and bytes that say who wrote them
     workload, client   what to do next, and doing it

@@ -1,4 +1,4 @@
-"""Record what clients send and get back while nodes fail, and check it against promises.md.
+"""Record what clients send and get back while nodes fail, and check it against promises.toml.
 
     python -m tests.record --seed 1 --seconds 120 --nodes 8 [--keep] [--roles ...] [--faults ...]
     python -m tests.record --judge DIR [--mutate]      # a kept record; --mutate spoils it in turn

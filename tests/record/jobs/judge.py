@@ -1,4 +1,4 @@
-"""Checks a job's record against promises.md."""
+"""Checks a job's record against promises.toml."""
 
 import collections
 import errno

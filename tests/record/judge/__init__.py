@@ -1,1 +1,1 @@
-"""Checks a record against promises.md."""
+"""Checks a record against promises.toml."""

@@ -1,4 +1,4 @@
-"""Checks a record against promises.md."""
+"""Checks a record against promises.toml."""
 
 import collections
 import json
