@@ -50,34 +50,31 @@ nav:
   - For scientists:
       - Tutorial: docs/tutorial.md
       - Python guide: docs/guide.md
-      - docs/many-files.md
+      - docs/xarray.md
+      - docs/files.md
       - docs/archives.md
-      - docs/s3.md
       - docs/sharing.md
-      - docs/export.md
-      - docs/mount.md
-      - docs/serving.md
+      - docs/jobs.md
       - docs/mpi.md
       - docs/c-and-fortran.md
-      - docs/restarts.md
-      - docs/jobs.md
-      - docs/slow-jobs.md
-      - docs/api.md
   - For operators:
       - docs/runbook.md
-      - docs/drives.md
+      - docs/recovery.md
       - docs/upgrading.md
       - docs/capacity.md
       - docs/security.md
   - Evidence:
-      - docs/consistency.md
-      - docs/promises.md
+      - docs/guarantees.md
       - docs/results.md
-      - docs/limits.md
-      - docs/benchmarks.md
+      - Promises and their tests: tests/promises.toml.md
+      - tests/README.md
+      - bench/README.md
+  - Reference:
+      - docs/api.md
   - For developers:
       - docs/design.md
       - docs/architecture.md
+      - crates/README.md
       - CONTRIBUTING.md
       - journal/README.md
       - CHANGELOG.md

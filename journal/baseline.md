@@ -2,7 +2,7 @@
 
 `4aefe17` is the first commit that ran the whole campaign with the right answers. Later versions are
 measured against it, in turn and on one machine: see the `baseline` row in
-[docs/benchmarks.md](../docs/benchmarks.md). `saltpan bench campaign` keeps its command line from here on.
+[docs/benchmarks.md](../bench/README.md). `saltpan bench campaign` keeps its command line from here on.
 
 One run of `saltpan bench campaign`, on 32 cores of an AMD EPYC with one virtio SSD, Linux 7.3 and ext4.
 **Other builds and tests kept the machine's load average between 70 and 175**, so the times are far

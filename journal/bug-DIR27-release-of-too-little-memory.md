@@ -18,4 +18,4 @@ A change with a need that no release can meet is answered as if no node were sil
 and for a bounded number of steps. So a write of many boxes across the same entries may be refused although a release would just have been enough. A write that is sent in several records, or that splits
 several arrays, is judged one at a time, as in [K20](bug-K15-release-for-a-write-that-cannot-fit.md).
 
-**Seed 9808 itself** did not show this. There commits waited to split entries, and the kept versions took over half of the directory. [The consistency model](../docs/consistency.md) gives such commits the room.
+**Seed 9808 itself** did not show this. There commits waited to split entries, and the kept versions took over half of the directory. [The consistency model](../docs/guarantees.md) gives such commits the room.

@@ -29,6 +29,6 @@ What format 6 had already forgotten cannot be brought back: if the live array wa
 
 ## The colleague's own view, and a third reader's
 
-The tester also saw that a colleague with no note gets only their own variable, with a warning, and that a third reader gets `PermissionDenied`. Both follow [the rule](../docs/security.md#groups), and must stay.
+The tester also saw that a colleague with no note gets only their own variable, with a warning, and that a third reader gets `PermissionDenied`. Both follow [the rule](../docs/security.md#permissions), and must stay.
 The colleague has shared nothing and joined nothing. The pool sees the same calls when `d/salt` is a private dataset, and another member of the group plants `d/temp` and shares it. Taking it would give that stranger's values,
 and [who came first does not tell](who-came-first.md). Both can say `owners=`, and it ends for all once the colleague shares their array with the group. `a_member_cannot_plant_values_*` holds all this.

@@ -13,7 +13,7 @@
 | Raise on every mix | Anyone could lock an owner out. |
 | **Start from the caller's own arrays** | |
 
-**Fix.** `_owners.py` follows trust from the caller's arrays, and never asks a stranger's. [security.md](../docs/security.md#groups) has the rule. A colleague's
+**Fix.** `_owners.py` follows trust from the caller's arrays, and never asks a stranger's. [security.md](../docs/security.md#permissions) has the rule. A colleague's
 new variable may be closed to the group by their umask, so it records whose dataset it `joins`. A reader with no array there cannot tell two owners apart, since either can copy all that the other shows, and gets an error.
 
 Four gaps were closed afterwards. An ordinary user's restore made a stranger's array their own, and so trusted, if it came from a backup or the user had no array there. A colleague

@@ -3,7 +3,7 @@
 **Found by** an independent tester, who followed up a cost of [ST33](bug-ST33-drained-while-it-starts.md).
 
 **How it showed.** One of nine nodes dies and is retired with `drain`. Three more die, and 18 MiB are lost. The retired node's disk still has shards that would heal 12 MiB of them.
-`status` says to bring back a node that held them, and the [runbook](../docs/runbook.md#when-nodes-are-lost) that they then heal by themselves. The node is started, and nothing heals, in 4 of 4 runs, the longest of 90 s.
+`status` says to bring back a node that held them, and the [runbook](../docs/recovery.md) that they then heal by themselves. The node is started, and nothing heals, in 4 of 4 runs, the longest of 90 s.
 They heal after `drain --cancel`, also when that comes 90 s late. `status` does not name that step, so an operator may overwrite bytes that could have been saved.
 
 A node that dies with the last copy that is on record is not affected: it cannot be retired, and its bytes heal when it starts.

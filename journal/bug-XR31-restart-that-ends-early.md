@@ -12,4 +12,4 @@
 
 **Cost.** Daily files need `--allow-repeats` if the first starts earlier in its day than all the others, and they do not all end alike.
 
-A restart from the very first step, or to the very step at which its run ended, has the same numbers as a second day. Such files go by their names, with the warning that time goes backwards. [The manual](../docs/many-files.md) gives the rule.
+A restart from the very first step, or to the very step at which its run ended, has the same numbers as a second day. Such files go by their names, with the warning that time goes backwards. [The manual](../docs/files.md#import) gives the rule.

@@ -137,7 +137,7 @@ So one of the two runs must be given a step of its own. A step for moves would b
 | A rebuild brings back a commit that was refused | True. Prevented if a survivor knows of the later leader; the rest is REC9. |
 | `outcome` says "refused" of a commit that a rebuild gave up | True, and fixed: `a_commit_that_a_rebuild_gave_up_is_not_called_refused`. |
 | A drain fails, and then takes effect | True: [CON19](bug-CON19-drain-that-may-be-logged.md). |
-| Larger pools than five may wait for all their voters | True, and right, when no non-voter can speak for the disks. The [limits](../docs/limits.md) say so. |
+| Larger pools than five may wait for all their voters | True, and right, when no non-voter can speak for the disks. The [limits](../docs/guarantees.md#limits) say so. |
 | A clone of a non-voter vouches for old disks | Only while its original is silent, and then it is one more old disk, as above. With the original started up to 2.5 s later, 24 of 24 simulated pools waited. |
 | Under load the lead is handed round until nothing commits | No. With slow flash under whoever leads, bad links and up to two frozen nodes, it moved about every 4 s, and the longest stall in 20 runs was 3.4 s. |
 | A snapshot never gets through a slow link | True below 2 Mbit/s: [CON17](bug-CON17-snapshot-over-a-slow-link.md). On real sockets it took no longer than its bytes at 10 Mbit/s, and got through beside writes at 20. |

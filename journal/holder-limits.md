@@ -2,7 +2,7 @@
 
 **Problem.** On 12 idle cores the holders took 1.8 to 2.0 CPU-s for each GB written, and the aim for a whole write was 0.4 of `1b35f8d7`'s 5.3. A cold read was to take 0.35 of its old cost.
 With compression off, the campaign was to take half its time. I suspected wake-ups, hand-offs between threads, socket buffers and syncs. **None of them matters much, and all three aims are missed.**
-The [results](../docs/results.md#holders-cold-reads-and-the-disk) have the present figures.
+The [results](results-before-0.4.md#holders-cold-reads-and-the-disk) have the present figures.
 
 ## The passes alone
 

@@ -10,7 +10,7 @@ and that says when the class is closed.
 ## The design
 
 `python -m tests.hostile` runs a pool of six real nodes, a hostile user, a victim and an operator.
-[docs/security.md](../docs/security.md#the-hostile-user-fuzzer) lists what it checks.
+[docs/security.md](../tests/hostile/README.md) lists what it checks.
 
 **Attacks are written by hand, and their sizes are drawn.** One attack, `raw-random`, sends well-formed
 calls in random order with extreme numbers. It found nothing in 0.1. Cost needs structure that chance does

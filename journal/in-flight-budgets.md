@@ -23,4 +23,4 @@ node reads from the others at once.
 The inbox could instead go, with its credit, and leave the queue to TCP. We [measured](full-wire.md#what-we-tried) no gain in speed from that. It would make a holder's memory grow with its senders, and
 leave a sender unable to tell a queue from a hung disk.
 
-So they stay. They cost little: all but the outbox are [multiples of one size](../docs/architecture.md#the-memory-budgets), none reserves memory, and none is a setting.
+So they stay. They cost little: all but the outbox are [multiples of one size](../crates/README.md#the-memory-budgets), none reserves memory, and none is a setting.

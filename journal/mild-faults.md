@@ -22,7 +22,7 @@ A store used to probe its disk while that took 100 ms a call. Lowering that limi
 
 **Background work.** A node that answers slowly gets no tasks. Rebalancing, homing and widening put nothing on a slow node, and questions to the directory pass a slow voter over. Repair and spreading still use one as a last resort, since protection comes first.
 
-[Results](../docs/results.md#slow-nodes) has the figures. Before, 3% of packets cost 2.4 times, and the stutter 2.1 times.
+[Results](results-before-0.4.md#slow-nodes) has the figures. Before, 3% of packets cost 2.4 times, and the stutter 2.1 times.
 In four campaigns on sixteen healthy nodes nobody was named, and trials added at most 0.7% to the bytes sent.
 
 **What is missed.** A disk that took 10 ms more for each call cost 1.27 times and was not named. Four pools shared the machine's one disk in that run, so it was probably not eight times the median.

@@ -1,7 +1,7 @@
 # Sixty-one ordinary programs
 
 The pool exists so that programs need not be rewritten for data that does not fit. The campaign cannot show that: we wrote it, and it
-walks forward. So [`bench/programs`](../docs/benchmarks.md#ordinary-programs) runs programs as their libraries' tutorials write them,
+walks forward. So [`bench/programs`](../bench/README.md#ordinary-programs) runs programs as their libraries' tutorials write them,
 on 1 GiB in a stand-in of 256 MiB, as an unprivileged user. *T* is a program's time in RAM plus one read of its input at 1 GB/s.
 
 One run of each, at commit 17136d0, on a quiet machine of 32 cores (AMD EPYC, Linux 6.18), with default threads:

@@ -1,6 +1,6 @@
 # Results of release 0.1
 
-These are of [the campaign](../docs/benchmarks.md) with 30 sweeps, on eight nodes of 256 MiB that share one 32-core virtual machine and one disk. The others
+These are of [the campaign](../bench/README.md) with 30 sweeps, on eight nodes of 256 MiB that share one 32-core virtual machine and one disk. The others
 ran the same C kernels in the same memory, and kept one copy. [The present results](results-0.2.md) are apart.
 
 ![The campaign takes 50 s on saltpan and 57 s with two nodes killed, 196 s with MPI over mmap, and 187 s at best with Dask and Zarr. The hardware's limit is 22 s.](../bench/results/yardsticks/times.png)
@@ -24,7 +24,7 @@ ran the same C kernels in the same memory, and kept one copy. [The present resul
 | Flash read in five sweeps of 768 MiB from pooled memory, MiB | 4, 2, 0 | 0 | [**missed**](pooled-memory.md) |
 | k-means's last sweep ÷ its second, the worst of four sizes | 1.08, 1.02, 2.84 | ≤ 1 | [**missed**](bottlenecks.md) |
 | Flash writes in the stencil ÷ the disk's synced rate | 0.56, 0.47, 0.43 | ≥ 0.7 | [**missed**](bottlenecks.md) |
-| The campaign ÷ the hardware's limit, [as it was then reckoned](../docs/benchmarks.md#the-baselines): from the disk's separate peak rates ([a mix of the two](yardsticks.md#the-limit-with-the-jobs-own-mix) later gave nearly as much) | 2.0, 2.3, 2.6 | ≤ 1.25 | [**missed**](bottlenecks.md) |
+| The campaign ÷ the hardware's limit, [as it was then reckoned](../bench/README.md#the-baselines): from the disk's separate peak rates ([a mix of the two](yardsticks.md#the-limit-with-the-jobs-own-mix) later gave nearly as much) | 2.0, 2.3, 2.6 | ≤ 1.25 | [**missed**](bottlenecks.md) |
 
 † On an AMD EPYC ([raw](../bench/results/release-alternately.txt)); the rest on an Intel Xeon ([raw](../bench/results/yardsticks)).
 The machine matters: [earlier runs](../bench/results/yardsticks/earlier) on the EPYC gave 2.7 for scratch arrays, 1.2 at 4 times

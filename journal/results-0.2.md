@@ -1,12 +1,12 @@
 # Results of release 0.2
 
 These figures were taken while 0.2 was being developed, at the commits that the raw files name. None is of the very last one, which differs by fixes. Every answer was
-checked unless a row says otherwise. A figure in **bold** misses its aim. [Benchmarks](../docs/benchmarks.md) explains the commands, and the
+checked unless a row says otherwise. A figure in **bold** misses its aim. [Benchmarks](../bench/README.md) explains the commands, and the
 [results of release 0.1](results-0.1.md) are apart. "One machine" is an idle virtual machine with 32 cores of an AMD EPYC and one disk.
 
 ## The site's job: 1,000 ranks and a million stripes
 
-The [scale model](../docs/benchmarks.md#the-scale-model) has the site's 1,024 ranks and million stripes, each stripe tiny, on 16 nodes of one machine.
+The [scale model](../bench/README.md#the-scale-model) has the site's 1,024 ranks and million stripes, each stripe tiny, on 16 nodes of one machine.
 The [journal](scale-model.md) has every run, and the [raw output](../bench/results/scale-model.txt) their commands.
 
 | | Before | Now | Aim |
@@ -25,7 +25,7 @@ The rows join runs with stripes of 3+2 and of 6+2. Of three with 6+2, one reache
 the disk. Two early runs with 3+2 [read wrong pages](pages-in-several-answers.md), which is mended. Some of the other user's waits are the one disk's. **Those of up to 1.8 s
 after tiles replace slabs are the pool's, and their cause is not known.**
 
-The [capacity plan](../docs/capacity.md#measured-on-512-nodes) has the runs on 512 nodes: storms, failovers, lookups, small commits and the campaign. They are of earlier code. On 32 nodes, the slowest 1% of small commits
+The [capacity plan](results-before-0.4.md#measured-on-512-nodes) has the runs on 512 nodes: storms, failovers, lookups, small commits and the campaign. They are of earlier code. On 32 nodes, the slowest 1% of small commits
 has since become [worse](waiting-for-memory.md#end-to-end-little-gained-and-a-worse-tail), 126 to 176 ms against 42 to 72.
 
 ## The campaign against release 0.1
@@ -114,4 +114,4 @@ A model that wrote none of the code [checked the promises](checking-0.2.md) whil
 | 50,000 simulated runs | | None | 8.8 |
 
 [Four rounds of testers](trials-of-0.2.md), models that had written none of the code tried it as scientists and as hostile users. **Every round found something**, so a fifth probably would. In arrays themselves they found one wrong value, which took a forged
-hash. The rest was in datasets, imports and exports, and in ways for a local user to stop a node. What is not mended is in [limits](../docs/limits.md) and [security](../docs/security.md#what-is-not-protected).
+hash. The rest was in datasets, imports and exports, and in ways for a local user to stop a node. What is not mended is in [limits](../docs/guarantees.md#limits) and [security](../docs/security.md#what-is-not-protected).

@@ -1,7 +1,7 @@
 # Why twelve writers cost more than four
 
 **Problem.** A GB [cost more on twelve cores than on four](write-copies.md#not-explained), and nobody had profiled it there. The guesses were memory bandwidth and wake-ups.
-The figures here are CPU-s for each GB from `bench/node.py --mib 2048 --memory 8GiB`, on twelve cores of a busy AMD EPYC. The [results](../docs/results.md#writes-on-a-large-node) have an idle one.
+The figures here are CPU-s for each GB from `bench/node.py --mib 2048 --memory 8GiB`, on twelve cores of a busy AMD EPYC. The [results](results-before-0.4.md#writes-on-a-large-node) have an idle one.
 
 ## A rewritten block takes its old slot
 

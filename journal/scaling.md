@@ -2,7 +2,7 @@
 
 **Question.** With fixed work for each node, does the campaign on 128 machines take at most 1.25 times as
 long as on 8? Each has two cores, a node of 256 MiB, two ranks and 512 MiB of field
-([how](../docs/benchmarks.md#on-separate-machines)). One run each, every answer right to the bit. Raw:
+([how](../bench/README.md#on-separate-machines)). One run each, every answer right to the bit. Raw:
 [`scale-campaign.txt`](../bench/results/scale-campaign.txt).
 
 | Machines (measured, acc07f2) | 8 | 32 | 128 |

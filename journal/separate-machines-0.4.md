@@ -36,7 +36,7 @@ A drive of 3 GB/s would make the same wait 40 times shorter. [A small payload in
 
 ## C to F: 512 nodes (213 core-hours)
 
-`92c2f1a8` ran on 69 machines of eight cores. A sixth question was added to them, from [the attempt on one machine](../docs/benchmarks.md#terabytes-and-repair), but was written here only afterwards:
+`92c2f1a8` ran on 69 machines of eight cores. A sixth question was added to them, from [the attempt on one machine](../bench/README.md#terabytes-and-repair), but was written here only afterwards:
 **F. Does the pool hold 60 TB?** One machine needs 90 minutes for it. Each figure is of one run, and one machine was about three times as slow as the median.
 
 ### C: no refusal now, but not within 1 s

@@ -31,7 +31,7 @@ Readers and recovery would have to ask the holders whether each last commit coun
 
 ## What stops the aims
 
-All three are missed ([results](../docs/results.md#small-operations)). On that machine one call between two bare processes takes 55 to 60 µs.
+All three are missed ([results](results-before-0.4.md#small-operations)). On that machine one call between two bare processes takes 55 to 60 µs.
 
 | From C, ms, one run | A read | An assignment |
 |---|---|---|

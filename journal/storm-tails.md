@@ -1,6 +1,6 @@
 # A storm's busiest node, and its slowest end calls
 
-**Problem.** On [512 nodes](../docs/capacity.md#measured-on-512-nodes) the busiest took 1.23 to 1.26 times the mean, where the [placement study](placement.md) said 1.02. And with nodes of 1 GiB the slowest end call took 4.8 s,
+**Problem.** On [512 nodes](results-before-0.4.md#measured-on-512-nodes) the busiest took 1.23 to 1.26 times the mean, where the [placement study](placement.md) said 1.02. And with nodes of 1 GiB the slowest end call took 4.8 s,
 though the outbox was meant to hold one second. Both showed again on 96 nodes that shared 16 machines: 1.28 and 2.6 s.
 
 ## The study knew of no load

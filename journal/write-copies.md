@@ -1,7 +1,7 @@
 # The copies of a written byte, and the disk's real rate
 
 **Problem.** A GB written on a large node cost 3 to 6 CPU-s, where a count of the needed passes gives 1.3. The aim was 0.4 of the cost at `1b35f8d7`.
-**It was missed: this work, with huge pages behind views, gives 0.65 to 0.93**, and the campaign is no faster. The [results](../docs/results.md#writes-on-a-large-node) have the table.
+**It was missed: this work, with huge pages behind views, gives 0.65 to 0.93**, and the campaign is no faster. The [results](results-before-0.4.md#writes-on-a-large-node) have the table.
 
 Figures here are CPU-s for each GB of the program's bytes, from `bench/node.py --mib 768 --memory 3GiB --set shard_size=10MiB --profile DIR` on four cores of a
 busy AMD EPYC. The same build varied by a factor of two with the machine's load, so only neighbouring runs can be compared.

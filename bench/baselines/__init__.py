@@ -1,1 +1,1 @@
-"""The pool beside the hardware's limits and its peers. See docs/benchmarks.md."""
+"""The pool beside the hardware's limits and its peers. See bench/README.md."""

@@ -42,7 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     if unknown := set(arguments.rows) - set(GROUPS):
         parser.error(f"there is no row {unknown.pop()!r}; choose from {', '.join(GROUPS)}")
     if "baseline" in arguments.rows and not arguments.baseline:
-        parser.error("the baseline row needs --baseline; docs/benchmarks.md says how to build it")
+        parser.error("the baseline row needs --baseline; bench/README.md says how to build it")
     return arguments
 
 

@@ -1,4 +1,4 @@
-"""Runs ordinary programs in RAM, on numpy.memmap and on views. See docs/benchmarks.md."""
+"""Runs ordinary programs in RAM, on numpy.memmap and on views. See bench/README.md."""
 
 import argparse
 import contextlib

@@ -1,4 +1,4 @@
-"""`saltpan bench site`: a day at the institute. See docs/benchmarks.md.
+"""`saltpan bench site`: a day at the institute. See bench/README.md.
 
 A `worker` on each node stands in for the scheduler, and starts the users' `programs` there. The
 `conductor` tells the workers, through the `board` in the pool, which part of the day it is. All of

@@ -20,7 +20,12 @@ RUNNABLE = re.compile(
     r"^saltpan (?:import|export|ls|mv|truncate|restore --snapshot)\b.*", re.MULTILINE
 )
 README = ROOT / "README.md"
-MANUALS = [README, *sorted(ROOT.glob("docs/*.md"))]
+MANUALS = [
+    README,
+    *sorted(ROOT.glob("docs/*.md")),
+    ROOT / "bench/README.md",
+    ROOT / "crates/README.md",
+]
 PAGES = [
     *MANUALS,
     ROOT / "CHANGELOG.md",
@@ -79,7 +84,7 @@ def test_the_readme_and_then_the_guide_run_on_one_pool(public_dir):
     try:
         assert "\n14.039" in follow(readme, README)
         follow(shell_blocks(guide)[0], guide)
-        for page in ("many-files", "mpi", "slow-jobs"):
+        for page in ("xarray", "files", "mpi"):
             follow("saltpan exec --node 0 -- python", ROOT / f"docs/{page}.md")
     finally:
         stand_ins.command("down", check=False)
@@ -92,7 +97,7 @@ def test_the_mpi_pages_job_runs_on_several_ranks(stand_ins, public_dir):
     subprocess.run(command, shell=True, cwd=public_dir, env=stand_ins.env, check=True)
 
 
-@pytest.mark.parametrize("page", MANUALS, ids=lambda page: page.name)
+@pytest.mark.parametrize("page", MANUALS, ids=lambda page: str(page.relative_to(ROOT)))
 def test_every_command_and_option_exists(page):
     # Many need root, real machines or an hour, so this is all that can be checked of them.
     commands = re.findall(r"(?m)(?:^ *|\"|-- )saltpan ([a-z][^#\"\n]*)", code_of(page))
@@ -131,7 +136,8 @@ def test_the_map_of_the_code_names_every_crate_and_only_files_that_exist():
     text = (ROOT / "docs/architecture.md").read_text()
     for crate in ROOT.glob("crates/saltpan-*"):
         assert f"`{crate.name.removeprefix('saltpan-')}`" in text
-    for crate, file in re.findall(r"(?<!\[)`(?!crates/)(\w+)/([\w/]+\.rs)`", text):
+    notes = (ROOT / "crates/README.md").read_text()
+    for crate, file in re.findall(r"(?<!\[)`(?!crates/)(\w+)/([\w/]+\.rs)`", text + notes):
         assert (ROOT / f"crates/saltpan-{crate}/src/{file}").exists()
 
 

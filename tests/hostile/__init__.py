@@ -1,6 +1,6 @@
 """A seeded fuzzer of valid but costly calls from a hostile user, on a pool of real stand-ins.
 
-`python -m tests.hostile --help` lists the options, and docs/security.md says what is checked.
+`python -m tests.hostile --help` lists the options, and README.md here says what is checked.
 
     plan               which attacks run when and where, drawn from the seed
     attacks, attacker  attacks through the Python interface; crates/saltpan-hostile has the others

@@ -1,4 +1,4 @@
-"""A short run of the hostile-user fuzzer. For long ones, see docs/security.md."""
+"""A short run of the hostile-user fuzzer. For long ones, see tests/hostile/README.md."""
 
 import itertools
 import json

@@ -150,15 +150,15 @@ pub(crate) fn explain(ruling: Ruling, other: &Standing) -> String {
         Ruling::AwaitLeader | Ruling::Follow(_) => {
             format!(
                 "{found}, which went on without this node and WITHOUT COMMITS that it knows of; this \
-                 node follows its leader; see \"Two histories\" in the runbook"
+                 node follows its leader; see \"Two histories\" in docs/recovery.md"
             )
         }
         Ruling::Accept | Ruling::Ignore => format!(
             "{found}, from an old disk, a rebuild or a copy of the pool, and is not obeyed; see \
-             \"Two histories\" in the runbook"
+             \"Two histories\" in docs/recovery.md"
         ),
     }
 }
 
 pub(crate) const HALTED: &str = "this node has halted, since it ran a directory from an old disk or \
-    a rebuild beside the pool's own; see \"Two histories\" in the runbook";
+    a rebuild beside the pool's own; see \"Two histories\" in docs/recovery.md";

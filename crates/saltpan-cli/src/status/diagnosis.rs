@@ -292,7 +292,7 @@ impl Report {
         );
         complain(
             &has_other_history,
-            "kept out by another history of the directory, which may have commits that the pool lacks: see \"Two histories\" in the runbook",
+            "kept out by another history of the directory, which may have commits that the pool lacks: see \"Two histories\" in docs/recovery.md",
         );
         complain(
             &|node| node.state == NodeState::Joining && !is_shut_out(node),
