@@ -225,6 +225,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | Entry | The question |
 |---|---|
 | [results-0.1](results-0.1.md), [results-0.2](results-0.2.md), [results-0.3](results-0.3.md), [changes-in-0.2](changes-in-0.2.md) | What did each release measure, and what changed between them? |
+| [results-before-0.4](results-before-0.4.md) | What was measured at earlier commits, and not again for 0.4? |
+| [short-manual](short-manual.md) | Where did two thirds of the manual go? |
 | [campaign](campaign.md) | How does the main job get exact answers on any number of ranks? |
 | [site-day](site-day.md) | How is a day of forty users and four faults run and checked, and what did it find? |
 | [baseline](baseline.md) | What did the first complete version take? |
