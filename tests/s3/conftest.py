@@ -6,14 +6,14 @@ from pathlib import Path
 
 import pytest
 
-from s3 import server
-from s3.server import BUCKET, KEY_ID, SECRET, Request, Server
+from s3 import minio, server
+from s3.server import BUCKET, Request, Server
 from standins import NOBODY, StandIns, running
 
 
 @pytest.fixture(scope="package")
 def _server() -> Iterator[Server]:
-    if not server.MINIO:
+    if not minio.MINIO:
         pytest.skip("the tests of S3 need MinIO, which `make build-minio` gets with micromamba")
     with server.running() as started:
         yield started
@@ -35,7 +35,7 @@ def s3(_server: Server, monkeypatch: pytest.MonkeyPatch) -> Iterator[Server]:
 def keys() -> Iterator[Path]:
     """The nodes' credentials file."""
     with tempfile.NamedTemporaryFile("w") as file:
-        file.write(f"[default]\naws_access_key_id = {KEY_ID}\naws_secret_access_key = {SECRET}\n")
+        file.write(minio.CREDENTIALS)
         file.flush()
         yield Path(file.name)
 

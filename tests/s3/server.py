@@ -2,12 +2,8 @@
 
 import contextlib
 import http.client
-import os
 import re
-import shutil
-import socket
 import ssl
-import subprocess
 import tempfile
 import threading
 from collections.abc import Callable, Iterator
@@ -17,14 +13,11 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import unquote
 
-import boto3
 import psutil
-from botocore.config import Config
 
+from s3 import minio
 from standins import wait_until
 
-MINIO = shutil.which("minio", path=Path(__file__).parents[2] / "target/minio/bin")
-KEY_ID, SECRET = "dummy-key-id", "dummy-secret-key"
 BUCKET = "data"
 _SWEEP = re.compile(r"prefix=[^&]*\.saltpan-[0-9a-f]{16}%2F(&|$)")
 """Nodes look for unused stores at any time. No test sees or spoils that."""
@@ -72,18 +65,7 @@ class Server:
 
     @property
     def env(self) -> dict[str, str]:
-        """With these, boto3 looks nowhere else for a server or for keys."""
-        return {
-            "AWS_ENDPOINT_URL": self.endpoint,
-            "AWS_ACCESS_KEY_ID": KEY_ID,
-            "AWS_SECRET_ACCESS_KEY": SECRET,
-            "AWS_DEFAULT_REGION": "us-east-1",
-            "AWS_CONFIG_FILE": os.devnull,
-            "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
-            "AWS_EC2_METADATA_DISABLED": "true",
-            "AWS_MAX_ATTEMPTS": "2",
-            "no_proxy": "127.0.0.1",
-        }
+        return minio.environment(self.endpoint)
 
     def put(self, source: Path, url: str) -> str:
         """Upload a file or a folder."""
@@ -176,17 +158,8 @@ def running() -> Iterator[Server]:
         root = stack.enter_context(
             tempfile.TemporaryDirectory(prefix="saltpan-test-", dir="/var/tmp")
         )
-        # While it is bound, no other program is given the port. The server can still listen on it.
-        reserved = stack.enter_context(socket.socket())
-        reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reserved.bind(("127.0.0.1", 0))
-        port = reserved.getsockname()[1]
-        env = {"MINIO_ROOT_USER": KEY_ID, "MINIO_ROOT_PASSWORD": SECRET, "HOME": root}
-        env |= dict.fromkeys(("MINIO_UPDATE", "MINIO_BROWSER", "MINIO_CALLHOME_ENABLE"), "off")
-        # Otherwise it takes gigabytes for buffers, and a thread for each core.
-        env |= {"MINIO_CI_CD": "on", "GOMAXPROCS": "2", "MINIO_API_REQUESTS_MAX": "256"}
-        command = [MINIO, "server", "--quiet", "--address", f"127.0.0.1:{port}", f"{root}/objects"]
-        process = stack.enter_context(subprocess.Popen(command, env=env))
+        port = stack.enter_context(minio.reserve_port()).getsockname()[1]
+        process = stack.enter_context(minio.start(root, port))
         stack.callback(process.kill)
         server = Server(psutil.Process(process.pid), port)
 
@@ -197,14 +170,7 @@ def running() -> Iterator[Server]:
             return False
 
         wait_until(is_ready, "MinIO to start", 120)
-        server.client = boto3.Session().client(
-            "s3",
-            "us-east-1",
-            endpoint_url=f"http://127.0.0.1:{port}",
-            aws_access_key_id=KEY_ID,
-            aws_secret_access_key=SECRET,
-            config=Config(request_checksum_calculation="when_required", proxies={}),
-        )
+        server.client = minio.client(f"http://127.0.0.1:{port}")
         server.client.create_bucket(Bucket=BUCKET)
         server.endpoint = stack.enter_context(relaying(server))
         yield server

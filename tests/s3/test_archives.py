@@ -12,7 +12,8 @@ import zarr
 
 import saltpan
 from archives.sources import DIMS, SHAPE, assert_in_place, field, write_netcdf, write_steps
-from s3.server import BUCKET, KEY_ID, SECRET, Request, refusal, relaying
+from s3.minio import KEY_ID, SECRET
+from s3.server import BUCKET, Request, refusal, relaying
 from saltpan.transfer import export_dataset, import_files, stage
 from standins import wait_until
 
