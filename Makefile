@@ -32,7 +32,7 @@ PLANTED := SALTPAN_PLANTED_COMMAND=$(abspath target/planted/release/saltpan)
 
 .PHONY: check check-rust check-python lint lint-rust lint-python lint-deploy format demo docs packages
 .PHONY: build-wheel build-rust-tests build-planted build-last-release build-guest build-minio build-tools install install-lowest wheel deb-and-rpm
-.PHONY: test test-rust test-python queue costs test-lowest test-hostile test-mpi test-planted test-rare
+.PHONY: test test-rust test-python queue costs test-lowest test-hostile test-mpi test-planted test-rare check-release
 
 check:
 	$(MAKE) -j --keep-going --output-sync=target lint-rust lint-python check-rust check-python
@@ -124,6 +124,10 @@ test-mpi: packages install
 # Shows that the history checker catches bugs that are planted in real nodes. The queue has them too.
 test-planted: install build-planted
 	$(PLANTED) $(BIN)/pytest -n $(FEW_WORKERS) -k planted tests/faults/test_history.py tests/faults/test_record_archives.py
+
+# Every recorded check, on 16 seeds from SEED on. It needs root. See tests/README.md.
+check-release: packages install build-planted build-minio
+	$(BIN)/python -m tests.record.release --seed $(SEED)
 
 build-planted:
 	$(APART) cargo build --quiet --locked --release -p saltpan-cli --features saltpan-proto/planted --target-dir target/planted

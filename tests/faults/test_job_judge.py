@@ -7,8 +7,12 @@ from typing import Any
 import pytest
 
 from tests.record.jobs.judge import Judge
-from tests.record.jobs.programs import CALM, DISTURBED
+from tests.record.jobs.programs import CALM, DISTURBED, OUTPUTS
 from tests.record.log import Record
+
+
+def outputs(made: list[list[int]]) -> dict[str, Any]:
+    return {"logged": sorted(made), "files": {f"{way}-0": sorted(made) for way in OUTPUTS}}
 
 
 @pytest.fixture
@@ -23,7 +27,9 @@ def record(tmp_path: Path) -> Record:
             events["offered"].append({"offered": step, "answer": [step], "t": 10 * step + 15} | who)
         events["finished"].append({"finished": 2} | who)
         made = [[step, 0, 7] for step in range(3)]
-        events["audit"].append({"audit": name, "steps": 4, "made": made, "counts": [3], "field": 1})
+        audit = {"audit": name, "steps": 4, "made": made, "counts": [3], "field": 1}
+        events["audit"].append(audit | outputs(made))
+    events["world"].append({"world": [[2, 0]], "step": 2})
     events["exits"].append({"exits": [0, -9], "is_due": True, "t": 40})
     events["looked"].append(
         {"looked": "npy", "node": 0, "t0": 21, "opened": 22, "t1": 39, "counts": [1]}
@@ -72,6 +78,10 @@ def test_the_judge_does_not_take_a_jobs_word_that_a_due_step_was_unsaved(record:
         ("audit", {"made": [[0, 0, 7], [1, 0, 8], [2, 0, 7]]}, "a part that no rank finished"),
         ("audit", {"counts": [3, 4]}, "a step's updates were not made once"),
         ("audit", {"field": 2}, "the saved field is not the calm run's"),
+        ("audit", {"logged": [[0, 0, 7], [1, 0, 7]]}, "the log is not of the committed steps"),
+        ("audit", {"files": outputs([[0, 0, 7], [1, 0, 6], [2, 0, 7]])["files"]}, "a file is not"),
+        ("audit", {"files": {}}, "a file is not of the committed steps"),
+        ("world", {"world": [[1, 0]]}, "the MPI world is not the team"),
         ("exits", {"exits": [0, 1]}, "a job did not see itself through"),
         ("exits", {"is_due": False}, "a job did not see itself through"),
         ("looked", {"counts": [1, 2], "opened": 26}, "a reader saw no single step"),
@@ -84,6 +94,6 @@ def test_the_judge_does_not_take_a_jobs_word_that_a_due_step_was_unsaved(record:
 def test_each_wrong_record_is_noticed(
     record: Record, event: str, change: dict[str, Any], complaint: str
 ) -> None:
-    record.events[event][-1].update(change)
+    record.events[event][-1].update(change, **outputs(change["made"]) if "made" in change else {})
     [kind] = {kind for _, kind, _ in Judge(record).found}
     assert complaint in kind

@@ -10,6 +10,7 @@ from typing import Any
 
 import pytest
 
+from s3.minio import MINIO
 from standins import default_environment
 
 # Built with `--features saltpan-proto/planted`; `make test-planted` does so.
@@ -35,6 +36,15 @@ def test_archives_keep_the_promises_under_writes_and_kills():
     status, summary = _record("--seconds", "15", "--roles", roles, "--faults", "pair,kill,wipe")
     assert summary["violations"] == {}
     assert {"140", "141", "142"} <= summary["checked"].keys()
+    assert status == 0
+
+
+@pytest.mark.skipif(not MINIO, reason="it needs MinIO, which `make build-minio` gets")
+def test_archives_on_s3_keep_the_promises_while_its_server_is_killed_and_paused():
+    options = "--s3", "--first", "outage", "--roles", "grazer,porter,librarian"
+    status, summary = _record(*options, "--seconds", "6", "--faults", "pair,kill,wipe")
+    assert summary["violations"] == {}
+    assert {"140", "144", "145", "146", "147", "148"} <= summary["checked"].keys()
     assert status == 0
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from tests.record.judge.calls import Judge
 from tests.record.log import Record
+from tests.record.mutations import slow_end_call
 
 _GONE = 'array "rake" has no version 7 any more; begin again, or keep versions with a snapshot'
 _LULL = {"lull": 50, "t": 70, "slowed": 1}
@@ -262,3 +263,83 @@ def test_users_are_stopped_from_a_forced_recovery_until_it_is_accepted(judge, t0
 def test_a_restart_without_proof_must_stop_the_users(judge, stop):
     found = judge(*stop, {"unproved": [1, 2], "t0": 4, "t1": 15})
     assert found == ["89: a forced recovery stopped nobody"] * (not stop)
+
+
+def episode(t0, t1, kind, node=0):
+    harms = [{"kind": kind, "node": node, "t": t0}]
+    return {"episode": "pair", "harms": harms, "beyond": False, "t0": t0, "t1": t1, "mended": t1}
+
+
+def write(number, t0, name="field", **facts):
+    return call(number, "assign", t0, effects=[[f"{name}#1", "stamp", [[0, 1, 1]] * 4]], **facts)
+
+
+_ARCHIVED = call(2, "freeze", 10, name="field")
+_CHANGES = {
+    "a write meanwhile": ([_ARCHIVED, write(3, 60.5)], True),
+    "a second archiving": ([call(2, "freeze", 60.5, name="field")], True),
+    "no change": ([_ARCHIVED], False),
+    "an earlier write": ([_ARCHIVED, write(3, 55)], False),
+    "a later write": ([_ARCHIVED, write(3, 62)], False),
+    "a write to another array": ([_ARCHIVED, write(3, 60.5, "comb")], False),
+    "a refused write": ([_ARCHIVED, write(3, 45, t1=60.5, result="Refused", error="")], False),
+    "no earlier store": ([write(3, 60.5)], False),
+}
+
+
+@pytest.mark.parametrize(("lines", "is_due"), _CHANGES.values(), ids=_CHANGES)
+def test_archiving_may_leave_bytes_on_other_files_only_after_a_change(judge, lines, is_due):
+    error = "8 bytes of 'field' still rest on other files or stores"
+    freezing = call(1, "freeze", 60, name="field", result="Unavailable", error=error)
+    kinds = ["140: archiving blamed a change that nobody made", "60: Unavailable in a whole pool"]
+    assert judge(_LULL, freezing, *lines) == kinds * (not is_due)
+
+
+@pytest.mark.parametrize(
+    ("facts", "outage_at", "complaints"),
+    [
+        ({"result": "Unavailable", "error": "s3://shaky/a: refused"}, 59, []),
+        ({"result": "Unavailable", "error": "s3://shaky/a: refused"}, 52, ["60"]),
+        ({"result": "Unavailable", "error": "s3://steady/a: refused"}, 59, ["60"]),
+        ({"result": "Unavailable", "error": "no leader"}, 59, ["60"]),
+        ({"result": "RangeLost", "error": "s3://shaky/a is gone"}, 59, ["60", "146"]),
+        ({"own_error": "refused"}, 59, []),
+        ({"own_error": "refused"}, 52, ["148"]),
+    ],
+)
+def test_an_outage_of_s3_excuses_only_the_calls_that_meet_it(judge, facts, outage_at, complaints):
+    outage = {"outage": "kill", "t0": outage_at, "t1": outage_at + 5}
+    found = judge(_LULL, outage, call(1, "graze", 60, **facts))
+    assert [each.split(":")[0] for each in found] == complaints
+
+
+@pytest.mark.parametrize(
+    ("recalled", "harm", "complaints"),
+    [
+        (3, episode(20, 25, "kill"), []),
+        (0, episode(20, 25, "kill"), ["122"]),
+        (2, episode(20, 25, "kill"), ["122"]),
+        (0, episode(20, 25, "wipe", node=1), ["122"]),
+        (0, episode(20, 25, "wipe"), []),
+        (6, episode(20, 25, "wipe"), ["123"]),
+        (0, episode(12, 25, "kill"), []),
+        (0, episode(20, 45, "kill"), []),
+    ],
+)
+def test_a_jobs_record_goes_only_with_its_disk_or_a_crash_at_its_end(
+    judge, recalled, harm, complaints
+):
+    job = call(1, "job", 10, commits=3)
+    recall = call(2, "recall", 40, node=2, of_job=1, recalled=recalled)
+    assert [each.split(":")[0] for each in judge(job, recall, harm, *outage(0, 20))] == complaints
+
+
+def test_the_mutation_of_a_slow_end_call_avoids_a_paused_node_and_a_starved_machine(tmp_path):
+    """RCK8."""
+    record = Record(tmp_path)
+    for number, t0 in (1, 20), (2, 60):
+        record.ops[number] = write(number, t0, te=t0, cv=number) | {"kind": "txn"}
+    record.events["episode"].append(episode(15, 25, "pause"))
+    record.events["starved"].append({"starved": 4, "t": 58})
+    slow_end_call(record)
+    assert [kind for _, kind, _ in Judge(record).found] == ["an end call took over 10 s"]

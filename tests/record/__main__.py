@@ -67,6 +67,12 @@ def main():
         help="add a programs_only node, which clients use too, and which fails besides the others; "
         "it leaves out the faults that give the pool new addresses",
     )
+    option(
+        "--s3",
+        action="store_true",
+        help="start two MinIO servers as archives, for the grazer, porter, librarian and freezer; "
+        "one is killed and paused besides the nodes, or alone by `--first outage`",
+    )
     option("--known", nargs="*", default=(), help="kinds of violation that are not to fail the run")
     option("--mutate", action="store_true", help="with --judge: show that the check can fail")
     args = parser.parse_args()

@@ -50,6 +50,12 @@ class Cluster:
             Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
             shell("ip link set lo up")  # For Dask's scheduler.
             self.spaces = [self.add_space(node) for node in (*room, self.outside, *self.login)]
+        self.buckets = {}
+        if getattr(args, "s3", False):
+            from .buckets import Bucket
+
+            pids = [space.pid for space in self.spaces]
+            self.buckets = {name: Bucket(dir, name, pids) for name in ("steady", "shaky")}
         own = "127.{}.{}.{}".format(*(os.getpid() | 1 << 23).to_bytes(3))  # No other test's.
         address = lambda n: f"10.0.{n}.2:7461" if self.has_net else f"{own}:{7461 + n}"
         addresses, self.outside_address = [*map(address, room)], address(self.outside)
@@ -81,6 +87,7 @@ class Cluster:
             for name in ("cold", "flaky"):
                 Path(dir, name).mkdir(exist_ok=True)
                 text += f'archives.{name}.url = "file://{dir}/{name}"\n'
+            text += "".join(bucket.settings() for bucket in self.buckets.values())
             Path(dir, "conf", f"node-{n}.toml").write_text(text + "\n".join(more_settings))
             self.delay_disk(n, 0)
         spoiler = Path(__file__).parents[1] / "history" / "spoiler.c"

@@ -26,12 +26,25 @@ class Mishaps(Operator):
 
     def play(self, name=None):
         name = name or next(self.deck)
+        if name == "outage":
+            return self.outage()
         return self.lull(20) if name == "lull" else super().play(name)
 
     def lull(self, seconds):
         """No episode, since it is to excuse nothing."""
         start, before = now(), self.cluster.processor_ns()
         time.sleep(seconds)
+        self.log(lull=start, t=now(), slowed=self.slowed(before))
+
+    def outage(self) -> None:
+        """For `--first`: a lull for the nodes, in which S3 dies, and then hangs for over 20 s."""
+        start, before = now(), self.cluster.processor_ns()
+        self.within(60, lambda: Path(self.cluster.dir, "grazing").exists())
+        for kind, seconds in ("kill", 5), ("pause", 23):
+            self.strike_server(kind)
+            time.sleep(seconds)
+            self.mend()
+            time.sleep(3)
         self.log(lull=start, t=now(), slowed=self.slowed(before))
 
     def slowed(self, before):
@@ -94,7 +107,11 @@ class Mishaps(Operator):
             problems = (self.cluster.status(via) or {}).get("problems", [])
             return any(re.search(rf"[( ]{n}(, \d+)*\) {words}", each) for each in problems)
 
-        self.expect(self.within(60, is_named), 95, f"status did not name {n}, for its {kind}")
+        was_named = self.within(60, is_named)
+        waits = [
+            it.get("core_wait_percent") for it in (self.cluster.status(via) or self.known)["nodes"]
+        ]
+        self.expect(was_named, 95, f"status did not name {n}, for its {kind}; core waits {waits}%")
         self.hold()
         self.mend()
         is_cleared = self.within(RECOVERY_S, lambda: not is_named())

@@ -9,8 +9,20 @@ import numpy as np
 
 from .judge.calls import Judge
 from .judge.races import OUTGROWN
-from .judge.timeline import NEVER
+from .judge.timeline import NEVER, Timeline
 from .stamps import FILL, GARBAGE, ZERO, pack, unpack
+
+
+def slow_end_call(record):
+    """The bound holds only while the caller and its node run, and the machine is not starved."""
+    timeline, harmed = Timeline(record), {each["harmed"] for each in record.events["harmed"]}
+    for op in sorted(record.ops.values(), key=lambda op: op["t0"]):
+        if op.get("cv") and op.get("effects") and "t1" in op and op["life"] not in harmed:
+            start = op["t1"] - 11
+            while op["t1"] - start - timeline.starved(start, op["t1"]) < 10.5:
+                start -= 1
+            if not timeline.excused(op["node"], start, op["t1"]):
+                return op.update(te=start)
 
 
 def mutate(original):
@@ -69,13 +81,6 @@ def mutate(original):
         read = pick(record.events["read"], lambda r: "spies" in record.ops[r["read"]])
         number = pick(record.ops.values(), lambda op: op.get("secret"))["op"]
         rewrite(read, lambda writers: writers.put(0, number))
-
-    def slow(record):
-        op = min(
-            (op for op in record.ops.values() if op.get("cv") and op.get("effects")),
-            key=lambda op: op["t0"],
-        )
-        op["te"] -= 11
 
     def misname(record):
         op = pick(record.ops.values(), lambda op: "past_ends" in op and is_outgrown(op))
@@ -169,7 +174,7 @@ def mutate(original):
         "a closed array is read": lambda r: [
             op.update(mode=0o600) for op in r.ops.values() if ok_chmod(op)
         ],
-        "an end call of 11 s": slow,
+        "an end call of 11 s": slow_end_call,
         "a refusal names another array": misname,
         "a refusal when no length changed": refuse_in_peace,
         "every open-ended update is refused": refuse_all,

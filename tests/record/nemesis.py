@@ -33,6 +33,7 @@ class Nemesis:
     EPISODES = ("pair",) * 5 + ("mid-call",) * 4 + ("flicker",) * 2 + ("clients", "three")
     EPISODES += ("power-cut", "drain-then-two", "repair", "lagging", "grow", "one-restart")
     ON_REQUEST: tuple[str, ...] = ()  # Only with --faults, so that each seed keeps its episodes.
+    BRIEF = ("pair", "mid-call", "power-cut", "one-restart")  # S3 may be away throughout these.
     BEYOND = ("three", "power-cut", "last-power-cut", "destroy")  # Any call may fail in these.
 
     def __init__(self, cluster, crew, log, args):
@@ -220,6 +221,8 @@ class Nemesis:
         name, start, self.harms = name or next(self.deck), now(), []
         is_beyond, mended = name in self.BEYOND, start
         besides = self.strike_login() if name in Nemesis.EPISODES else []
+        if name in self.BRIEF and self.cluster.buckets and self.draw.random() < 0.6:
+            self.strike_server(self.draw.choice(["kill", "pause"]))
         try:
             getattr(self, name.replace("-", "_"))()
             self.mend()
@@ -242,6 +245,19 @@ class Nemesis:
                 self.strike(self.draw.choice(kinds), n)
         besides, self.harms = self.harms, []
         return besides
+
+    def strike_server(self, kind: str) -> None:
+        """No node is harmed, so this is no harm of an episode, and excuses only what needs S3."""
+        bucket = self.cluster.buckets["shaky"]
+        self.listen(["porter", "librarian"])
+        start = now()
+        bucket.kill() if kind == "kill" else bucket.process.send_signal(signal.SIGSTOP)
+
+        def mend() -> None:
+            bucket.start() if kind == "kill" else bucket.process.send_signal(signal.SIGCONT)
+            self.log(outage=kind, t0=start, t1=now())
+
+        self.menders.append(mend)
 
     def await_login(self):
         deadline = now() + RECOVERY_S

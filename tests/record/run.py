@@ -166,6 +166,13 @@ def record(args, dir):
         (dir / part).mkdir()
     log = Log(dir, "faults")
     cluster, crew = Cluster(args, dir, log, args.drives, args.set), Crew(args, dir, log)
+    if args.s3:
+        from ..s3 import minio
+
+        endpoint = cluster.buckets["shaky"].endpoint
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            del os.environ[name]
+        os.environ.update(minio.environment(endpoint), RECORD_CHECK_S3=endpoint)
     nemesis = Rolling(cluster, crew, log, args)
     threading.Thread(target=watch_machine, args=(dir, log), daemon=True).start()
     try:
@@ -204,4 +211,6 @@ def record(args, dir):
     finally:
         crew.stop(0)
         cluster.kill(*cluster.processes)
+        for bucket in cluster.buckets.values():
+            bucket.kill()
         note_leases(dir, log)

@@ -45,7 +45,7 @@ def record_and_judge(
     """Returns the exit status. As root, it first starts the command again in its own network."""
     if os.geteuid():
         os.environ["RECORD_CHECK_ONE_USER"] = "1"
-    elif not os.environ.get("RECORD_CHECK_S3") and not args.isolated and isolating_command():
+    elif not args.isolated and isolating_command():
         os.execvp("unshare", ["unshare", "--net", *sys.orig_argv, "--isolated"])
     dir = Path(tempfile.mkdtemp(prefix=f"record-{args.seed}-", dir=args.dir))
     dir.chmod(0o755)
@@ -55,7 +55,7 @@ def record_and_judge(
         try:
             record(args, dir)
         finally:
-            for flash in dir.glob("node-*"):
+            for flash in (*dir.glob("node-*"), *dir.glob("s3-*")):
                 shutil.rmtree(flash, ignore_errors=True)
         about = {"seed": args.seed, "nodes": args.nodes, "partitions": args.isolated}
         return (status := report(Record(dir), about | {"record": str(dir)}))

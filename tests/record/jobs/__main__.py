@@ -23,6 +23,7 @@ def main() -> int:
     add_options(parser, JobFaults.EPISODES)
     parser.add_argument("--ranks", type=int, default=7)
     parser.add_argument("--save-every", type=int, default=1, help="the calm run saves every step")
+    parser.add_argument("--mpi", action="store_true", help="the ranks are an MPICH world too")
     args = parser.parse_args()
     if args.judge:
         return report(Record(args.judge), {"record": args.judge})

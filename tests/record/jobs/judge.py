@@ -9,7 +9,7 @@ from typing import Any
 
 from ..judge.timeline import Timeline
 from ..log import Record
-from .programs import CALM, DISTURBED
+from .programs import CALM, DISTURBED, OUTPUTS
 
 Event = dict[str, Any]
 
@@ -42,7 +42,15 @@ class Judge(Timeline):
         for each in self.events["trouble"]:
             self.expect(False, [each["trouble"]], "trouble", None, each["text"])
         self.checked.update(each["held"] for each in self.events["held"])
-        for check in (self.steps, self.answers, self.endings, self.drains, self.looks):
+        for check in (
+            self.steps,
+            self.outputs,
+            self.worlds,
+            self.answers,
+            self.endings,
+            self.drains,
+            self.looks,
+        ):
             check()
 
     def committed_by(self, t: float) -> float:
@@ -69,6 +77,28 @@ class Judge(Timeline):
             }
             for kind, holds in facts.items():
                 self.expect(holds, [96, 5], kind, None, name)
+
+    def outputs(self) -> None:
+        """The log and the files have just the lines of the processes whose rows were committed."""
+        for name, audit in self.audits.items():
+            made, files = sorted(audit["made"]), audit["files"]
+            self.expect(
+                audit["logged"] == made, [121], "the log is not of the committed steps", None, name
+            )
+            wanted = {
+                f"{way}-{rank}": [row for row in made if row[1] == rank]
+                for way in OUTPUTS
+                for rank in self.ranks
+            }
+            for file in sorted({*files, *wanted}):
+                is_right = files.get(file) == wanted.get(file)
+                kind = "a file is not of the committed steps"
+                self.expect(is_right, [120], kind, None, f"{name}/{file}")
+
+    def worlds(self) -> None:
+        for each in self.events["world"]:
+            is_team = each["world"] == [[each["step"], rank] for rank in self.ranks]
+            self.expect(is_team, [117], "the MPI world is not the team", each)
 
     def answers(self) -> None:
         """Also those of attempts that were given up: no rank may ever be handed a wrong value."""

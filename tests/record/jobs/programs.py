@@ -1,6 +1,7 @@
 """The ranks, and those who read what they commit. Each records what it sends and gets back."""
 
 import contextlib
+import importlib
 import os
 import signal
 import socket
@@ -20,13 +21,14 @@ from ..log import Log, now
 
 ROWS, COLUMNS = 384, 1024
 PLACES = np.arange(ROWS * COLUMNS, dtype="f8").reshape(ROWS, COLUMNS) + 1
+OUTPUTS = ("appended", "rewritten", "replaced")
 DISTURBED, CALM = "disturbed", "calm"
 
 # Values that were read, each with the places that they were read from.
 Sighting = tuple[NDArray[Any], NDArray[Any]]
 
 
-def rank(dir: Path, name: str, most_steps: int, save_every: int) -> None:
+def rank(dir: Path, name: str, most_steps: int, save_every: int, with_mpi: int) -> None:
     """A chaotic field, in which one wrong bit spreads, and two arrays that count the steps.
 
     After n steps, `slabs` and `tiles` are both n times `PLACES`. Each step adds to `slabs`, so
@@ -49,6 +51,7 @@ def rank(dir: Path, name: str, most_steps: int, save_every: int) -> None:
         with step.transaction(field.update(slab)) as (y,):
             y += np.random.default_rng(team.rank).random(y.shape)
     team.state["total"] = 0.0
+    world = importlib.import_module("mpi4py.MPI").COMM_WORLD if with_mpi else None
     for step in team.steps(most_steps, save_every):
         saving = {"every": save_every, "saves": step.saves, "saved": team.state.get("saved", 0)}
         log(began=step.number, **saving, **who, t=now())
@@ -61,6 +64,10 @@ def rank(dir: Path, name: str, most_steps: int, save_every: int) -> None:
         with step.transaction(slabs.update(slab), tiles.write(tile)) as (a, b):
             a += PLACES[slab]
             b[:] = PLACES[tile] * (step.number + 1)
+        step.log(f"{step.number} {team.rank} {pid}")
+        write_outputs(Path(name), team.rank, f"{step.number} {team.rank} {pid}\n")
+        if world:
+            log(world=world.allgather([step.number, team.rank]), step=step.number, **who, t=now())
         if step.saves:
             team.state["saved"] = step.number + 1
         team.state["total"] += float(mean[team.rank])
@@ -72,6 +79,17 @@ def rank(dir: Path, name: str, most_steps: int, save_every: int) -> None:
             if team.rank == step.number % team.size and (dir / "stop").exists():
                 step.finish()
     log(finished=team.state["total"].hex(), **who, t=now())
+
+
+def write_outputs(folder: Path, rank: int, line: str) -> None:
+    """Each of three files gains a line: by an append, in place, and by a rename over it."""
+    with open(folder / f"appended-{rank}", "a") as file:
+        file.write(line)
+    (rewritten := folder / f"rewritten-{rank}").touch()
+    rewritten.write_text(rewritten.read_text() + line)
+    replaced, draft = folder / f"replaced-{rank}", folder / f"draft-{rank}"
+    draft.write_text((replaced.read_text() if replaced.exists() else "") + line)
+    draft.rename(replaced)
 
 
 def by_vindex(_mount: Path, draw: np.random.Generator) -> Iterator[Sighting]:

@@ -33,19 +33,21 @@ class Job:
     roles = ("rank",)
 
     def __init__(
-        self, cluster: Cluster, ranks: int, save_every: int, stack: contextlib.ExitStack
+        self, cluster: Cluster, args: argparse.Namespace, stack: contextlib.ExitStack
     ) -> None:
-        self.save_every = save_every
-        self.cluster, self.ranks, self.stack, self.runs = cluster, ranks, stack, itertools.count()
+        self.ranks, self.save_every, self.with_mpi = args.ranks, args.save_every, args.mpi
+        self.cluster, self.stack, self.runs = cluster, stack, itertools.count()
         self.launchers: dict[int, subprocess.Popen[bytes]] = {}
 
     def spawn(self, name: str, n: int, *words: object, **more: object) -> subprocess.Popen[bytes]:
         env = {k: v for k, v in os.environ.items() if not k.startswith("SALTPAN_")}
         env |= {"SALTPAN_SOCKET": f"{self.cluster.dir}/run/node-{n}.sock"}
+        env |= {"PYTHONPATH": str(Path(__file__).parents[3])}
         env |= {key: str(value) for key, value in more.items()}
         with open(self.cluster.dir / "log" / f"{name}-{n}.log", "a") as log:
             command = ["setpriv", "--pdeathsig=KILL", *map(str, words)]
-            process = subprocess.Popen(command, env=env, stdout=log, stderr=log)
+            folder = self.cluster.dir / "files"
+            process = subprocess.Popen(command, env=env, cwd=folder, stdout=log, stderr=log)
         self.stack.callback(process.kill)
         return process
 
@@ -59,6 +61,7 @@ class Job:
             self.ranks,
             "--name",
             name,
+            *["--mpi", "--mpiexec", Path(sys.executable).with_name("mpiexec")] * self.with_mpi,
             "--",
         ]
         words += [
@@ -68,6 +71,7 @@ class Job:
             name,
             steps,
             1 if name == CALM else self.save_every,
+            int(self.with_mpi),
         ]
         slurm = {"SLURM_JOB_ID": 1, "SLURM_STEP_ID": next(self.runs)}
         slurm |= {"SLURM_NTASKS": len(cluster.nodes)}
@@ -164,18 +168,23 @@ def audit(cluster: Cluster, name: str) -> int:
     field = zlib.crc32(pool.open(f"{name}/field")[:].tobytes())
     told = json.loads(cluster.run(0, "job", name, "--json", timeout=60).stdout)
     told = {key: told[key] for key in ("steps", "restarts", "latest_restarts")}
+    rows = lambda text: [[*map(int, line.split())] for line in text.splitlines()]
+    told["logged"] = rows(cluster.run(0, "job", name, "--log", timeout=60).stdout)
+    told["files"] = {
+        it.name: rows(it.read_text()) for it in (cluster.dir / "files" / name).iterdir()
+    }
     cluster.log(audit=name, made=made, counts=counts[:9].tolist(), field=field, **told, t=now())
     return int(told["steps"]) - 1
 
 
 def record(args: argparse.Namespace, dir: Path) -> None:
-    for part in ("conf", "run", "log", "records"):
+    for part in ("conf", "run", "log", "records", "files", f"files/{DISTURBED}", f"files/{CALM}"):
         (dir / part).mkdir()
     log = Log(dir, "faults")
     cluster = Cluster(args, dir, log, args.drives, args.set)
     with contextlib.ExitStack() as stack:
         stack.callback(lambda: cluster.kill(*cluster.processes))
-        job = Job(cluster, args.ranks, args.save_every, stack)
+        job = Job(cluster, args, stack)
         try:
             disturb_and_repeat(args, job, JobFaults(cluster, job, log, args))
         except Trouble as trouble:

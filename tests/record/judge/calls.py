@@ -13,6 +13,7 @@ from .races import APPENDED, MISSED, OUTGROWN, TWO_LENGTHS, outgrowth
 from .timeline import NOTHING_HAPPENED
 
 BOUND_S = 10.0
+SAVED_WITHIN_S = 3
 LOOKUPS_PER_NODE_S = 500_000 / 512
 
 
@@ -25,7 +26,7 @@ class Judge(Deaths):
             step()
         self.races(), self.ledger_refusals(), self.room()
         self.claims(), self.errors(), self.totals(), self.memory(), self.lookups()
-        self.lost_files(), self.trees(), self.logs()
+        self.lost_files(), self.trees(), self.logs(), self.job_records()
 
     def permissions(self):
         chmods = collections.defaultdict(list)
@@ -177,6 +178,28 @@ class Judge(Deaths):
                 tries[-1],
                 name,
             )
+
+    def job_records(self):
+        """A job's record is on its node's disk. It is saved within seconds of the job's end."""
+        for op in (op for op in self.ops.values() if "recalled" in op):
+            job, told = self.ops[op["of_job"]], op["recalled"]
+            node, since = job["node"], job["t0"]
+            self.expect(
+                told <= job["commits"], [123], "a job's record counts too much", op, str(job)
+            )
+            is_gone = self.excused(node, since, op["t1"], ("wipe", "old-disk"))
+            is_unsaved = self.excused(
+                node,
+                since,
+                job["t1"] + SAVED_WITHIN_S + self.starved(since, job["t1"] + SAVED_WITHIN_S),
+            )
+            is_silent = any(self.excused(n, op["t0"], op["t1"]) for n in (node, op["node"]))
+            if not (is_gone or is_unsaved or is_silent):
+                has_ended = any(self.ends(node, since, op["t0"]))
+                is_whole = told == job["commits"]
+                self.expect(
+                    is_whole, [122 if has_ended else 123], "a job's record is lost", op, str(job)
+                )
 
     def must_keep_snapshot(self, op):
         """A node that was silent, or has lost its disk, may lose one. A mere restart may not."""

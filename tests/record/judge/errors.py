@@ -27,6 +27,9 @@ ENDED = r"transaction (\S+) has ended, or its node has lost its lease"
 BATCH_IS_GONE = "its batch|no open batch"
 # An append to this dataset replaces its arrays, so a write that crosses one is refused.
 REWRITTEN = "(casts/(u|v|time)|a variable of 'casts)' was replaced or deleted meanwhile"
+ARCHIVING = ("freeze", "archive")
+STRAYS = "still rest on other files"
+SHAKY = 's3://shaky|archive "shaky"'
 # A user may have two thirds of the directory, and a split of tiles a little less.
 FULL = 0.55
 # A commit that splits no tiles has the whole two thirds: three quarters of 14 sixteenths.
@@ -40,6 +43,7 @@ CLAIMED_WITHIN_S = 18
 class Errors(Logs):
     def errors(self):
         self.forced_recoveries()
+        self.outages()
         slowed = (each["slowed"] for each in self.events["lull"])
         self.figures["nodes slowed by waiting for cores, times"] = max(slowed, default=0)
         for op in (op for op in self.ops.values() if op.get("result", "ok") != "ok"):
@@ -58,6 +62,9 @@ class Errors(Logs):
                 # Appends take turns, unless a fault frees their lock.
                 is_due = self.crosses_a_rewrite(op) and not (is_append and self.is_in_lull(op))
                 self.expect(is_due, [24, 45], "missed what was there", op)
+            if STRAYS in op.get("error", ""):
+                is_due = self.was_changed_meanwhile(op)
+                self.expect(is_due, [140], "archiving blamed a change that nobody made", op)
             if result == "InDoubt":
                 spans = self.events["doubted"] + self.events["forced"]
                 is_due = any(e["t0"] <= op["t1"] and op["t0"] <= e["t1"] for e in spans)
@@ -82,6 +89,37 @@ class Errors(Logs):
             is_gone = is_gone and op["fate"] != "yes"
             is_due = is_gone and self.excused(op["node"], op["t0"], op.get("t1", math.inf))
             self.expect(is_due, [24], "a part missed a batch that was there", op)
+
+    def outages(self) -> None:
+        """An outage of S3 gives `Unavailable`, and a call with its own keys fails only in one."""
+        for op in (op for op in self.ops.values() if "t1" in op):
+            if "own_error" in op:
+                self.expect(self.meets_outage(op), [148], "S3 failed a call with no outage", op)
+            if re.search(SHAKY, op.get("error", "")) and self.meets_outage(op):
+                is_loud = op["result"] == "Unavailable" or op["t1"] >= self.destroyed
+                self.expect(is_loud, [146], f"an outage of S3 gave {op['result']}", op)
+
+    def meets_outage(self, op: dict) -> bool:
+        return any(e["t0"] <= op["t1"] and op["t0"] <= e["t1"] for e in self.events["outage"])
+
+    def was_changed_meanwhile(self, op: dict) -> bool:
+        """Whether an array had been archived before this call, and can have changed during it."""
+        if op["kind"] not in ARCHIVING:
+            return False
+        earlier = [it for it in self.ops.values() if it is not op and it["t0"] <= op["t1"]]
+        is_on = lambda it: (
+            op["name"]
+            in (
+                it.get("name"),
+                *(key.split("#")[0] for key, *_ in it.get("effects", ())),
+            )
+        )
+        earlier = [*filter(is_on, earlier)]
+        return any(it["kind"] in ARCHIVING for it in earlier) and any(
+            it["fate"] != "no" and op["t0"] <= self.unit(it)["settled"]
+            for it in earlier
+            if "effects" in it or it["kind"] in (*ARCHIVING, "shelve")
+        )
 
     def forced_recoveries(self) -> None:
         """A restart that no running process can vouch for stops all users until it is accepted."""
@@ -256,8 +294,8 @@ class Errors(Logs):
             "has been deleted": role in USERS_OF_DELETED_ARRAYS,
             BATCH_IS_GONE: "part_of" in op and self.has_batch_ended(op),
             "is being written there": op["kind"] == "truncate",
-            # Both roles archive arrays that are being written, and may have been archived before.
-            "still rest on other files": op["kind"] in ("freeze", "archive"),
+            STRAYS: STRAYS in text and self.was_changed_meanwhile(op),
+            SHAKY: op["result"] == "Unavailable" and self.meets_outage(op),
             "has no version": role == "spy" or self.has_lost_its_snapshot(op),
             "reached their": role in FILLERS,
             "timed out .*for (its )?locks": op["t1"] - op.get("tq", op["t0"]) >= 20,

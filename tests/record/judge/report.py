@@ -16,6 +16,7 @@ def report(record, about, known=(), shown=3):
             print(f"VIOLATION of promise {promise}: {kind}: {text[:1800]}")
     known = {kind: kinds.pop((promise, kind)) for promise, kind in [*kinds] if kind in known}
     faults = collections.Counter(harm["kind"] for each in judge.episodes for harm in each["harms"])
+    faults.update(f"s3-{each['outage']}" for each in judge.events["outage"])
     for name in ("map_entries", *COUNTERS):
         judge.figures[f"most {name.replace('_', ' ')}"] = max(
             (e["status"].get(name, 0) for e in judge.events["status"]), default=0

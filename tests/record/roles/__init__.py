@@ -14,9 +14,11 @@ from .intruders import Intruders
 from .lasting import Lasting
 from .locks import Locks
 from .neighbours import Neighbours
+from .objects import Objects
 from .observers import Observers
 from .programs import Programs
 from .races import Races
+from .receipts import Receipts
 from .tiers import Tiers
 from .tiles import Tiles
 from .workers import Workers
@@ -56,6 +58,9 @@ ROLES |= {"browser": 2}
 ROLES |= {"hog": 0, "bystander": 0, "columnist": 0, "renamer": 0, "cataloguer": 0, "keeper": 0}
 ROLES |= {"crowd": 0, "giant": 0, "stationer": 0, "hoarder": 0, "seeker": 0, "foreman": 0}
 ROLES |= {"timetabler": 0, "treasurer": 0, "sampler": 0, "stacker": 0}
+ROLES |= {"registrar": 0, "repeater": 0}
+# These need `--s3`.
+ROLES |= {"grazer": 0, "porter": 0}
 OTHER_USERS = ["spy", "squatter", "glutton", "hog", "bystander", "hoarder", "warden", "intruder"]
 KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 
@@ -63,6 +68,6 @@ KILLABLE = ["tiler", "cutter", "sweeper", "appender", "forecaster", "lodger"]
 def play(dir, role, *numbers):
     kinds = Catalog, Copies, Datasets, Lasting, Neighbours, Observers, Races, Tiles
     kinds += Archives, Checks, Clones, Files, Groups, Intruders, Locks, Programs, Tiers, Workers
-    kinds += (Browsers, Extras)
+    kinds += (Browsers, Extras, Objects, Receipts)
     kind = next(each for each in kinds if hasattr(each, role))
     getattr(kind(dir, role, *numbers), role)()

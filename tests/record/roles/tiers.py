@@ -29,6 +29,9 @@ class Tiers(Trials):
     def running(self, rest: float = 0.0) -> bool:
         return super().running(rest) or self.owes_a_check
 
+    def cold_or(self, bucket: str) -> str:
+        return bucket if "RECORD_CHECK_S3" in os.environ and self.draw.random() < 0.8 else "cold"
+
     def freezer(self) -> None:
         """Archives the arrays that the others write and read. The judge knows nothing of that."""
         from saltpan.transfer import archive
@@ -37,8 +40,9 @@ class Tiers(Trials):
             with self.call("freeze", node := self.any_node()) as (_, note):
                 self.ring(node)
                 pool, name = self.pool(node), self.draw.choice([*TILED, "log", "wide"])
+                note(name=name, to=(to := self.cold_or("steady")))
                 if pool.open(name).written_bytes:
-                    note(archived_bytes=archive(pool, name, to="cold").archived_bytes)
+                    note(archived_bytes=archive(pool, name, to=to).archived_bytes)
 
     def librarian(self) -> None:
         """Archives an array while it writes its rows, and kills some of those commands."""
@@ -53,7 +57,7 @@ class Tiers(Trials):
 
         def write(done: threading.Event) -> None:
             while not done.wait(self.draw.random() / 20):
-                with self.call("shelve", node := self.any_node()) as (op, _):
+                with self.call("shelve", node := self.any_node(), name=name) as (op, _):
                     row, value = self.draw.randrange(ROWS), op["op"] * self.draw.randrange(2)
                     allowed[row].add(value)
                     self.pool(node).open(name)[row] = value
@@ -64,12 +68,13 @@ class Tiers(Trials):
         while self.running(0.5):
             writer = threading.Thread(target=write, args=[done := threading.Event()], daemon=True)
             writer.start()
-            with self.call("archive", node := self.any_node()):
+            to = self.cold_or("shaky")
+            with self.call("archive", node := self.any_node(), name=name, to=to):
                 self.ring(node)
                 if self.draw.random() < 0.25:
-                    self.archive_until_killed(node, name)
+                    self.archive_until_killed(node, name, to)
                 elif self.pool(node).open(name).written_bytes:
-                    archive(self.pool(node), name, to="cold")
+                    archive(self.pool(node), name, to=to)
             done.set(), writer.join()
             with self.call("consult", node := self.any_node()) as (op, _):
                 seen = [{*np.unique(row).tolist()} for row in self.pool(node).open(name)[:]]
@@ -77,11 +82,12 @@ class Tiers(Trials):
                 self.claim(op, [140], "archiving changed rows", wrong, [])
                 self.owes_a_check = False
 
-    def archive_until_killed(self, node: int, name: str) -> None:
+    def archive_until_killed(self, node: int, name: str, to: str) -> None:
         """It is killed a little after its store appears."""
-        stores = lambda: {*Path(self.dir, "cold").glob(".saltpan-*/*")}
+        root = Path(self.dir, to if to == "cold" else f"s3-{to}/objects/{to}")
+        stores = lambda: {*root.glob(".saltpan-*/*")}
         env = os.environ | {"SALTPAN_SOCKET": f"{self.dir}/run/node-{node}.sock"}
-        before, words = stores(), [COMMAND, "archive", name, "--to", "cold"]
+        before, words = stores(), [COMMAND, "archive", name, "--to", to]
         with subprocess.Popen(words, env=env, stdout=subprocess.DEVNULL) as command:
             while command.poll() is None and stores() <= before and self.running(0.02):
                 pass
