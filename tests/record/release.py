@@ -45,7 +45,7 @@ RUNS = (
     Run(
         "s3",
         "record --nodes 5 --seconds 70 --ballast 4 --s3 --first outage"
-        " --roles grazer,porter=2,librarian,freezer,cutter=1,reader=1"
+        " --roles grazer=3,porter=2,librarian,freezer,cutter=1,reader=1"
         " --faults pair,mid-call,power-cut,one-restart",
         (140, 144, 145, 146, 147, 148),
     ),
