@@ -155,7 +155,7 @@ format: $(VENV)/locked
 # It needs no Python.
 demo:
 	@echo "Building saltpan. The first time takes a few minutes."
-	$(APART) cargo build --quiet --locked --release -p saltpan-cli -p saltpan-bench
+	$(APART) cargo build --quiet --locked --release -p saltpan-cli -p saltpan-bench -p saltpan-preload
 	target/release/saltpan demo
 
 # The package and the command, into the virtual environment.

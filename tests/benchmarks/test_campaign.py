@@ -2,9 +2,12 @@
 
 import json
 import os
+import re
+import shutil
 import signal
 import subprocess
 from functools import partial
+from importlib.util import find_spec
 from pathlib import Path
 
 import numpy as np
@@ -210,9 +213,23 @@ def test_a_campaign_that_is_killed_leaves_nothing_behind(public_dir):
     wait_until(lambda: not os.listdir(public_dir) and not processes(), "the clean-up")
 
 
-def test_the_demo(public_dir, request):
+def as_make_demo_builds_it(folder: Path) -> Path:
+    """RLS3. A command that has beside it only what that target builds, and no Python package."""
+    products = {
+        "saltpan-cli": (COMMAND, "saltpan"),
+        "saltpan-bench": (Path(COMMAND).with_name("saltpan-bench"), "saltpan-bench"),
+        "saltpan-preload": (find_spec("saltpan._preload").origin, "libsaltpan_preload.so"),
+    }
+    make = ["make", "--dry-run", "--directory", Path(__file__).parents[2], "demo"]
+    for crate in re.findall(r" -p (\S+)", subprocess.check_output(make, text=True)):
+        shutil.copy(products[crate][0], folder / products[crate][1])
+    return folder / "saltpan"
+
+
+def test_the_demo(public_dir, tmp_path, request):
+    command = as_make_demo_builds_it(tmp_path)
     request.addfinalizer(partial(os.umask, os.umask(0)))  # Its pool must be closed all the same.
-    done = subprocess.run([COMMAND, "demo", f"--dir={public_dir}"], capture_output=True, text=True)
+    done = subprocess.run([command, "demo", f"--dir={public_dir}"], capture_output=True, text=True)
     assert done.returncode == 0, done.stderr
     assert "after sweep 10, killing nodes" in done.stderr
     assert "is drained; switching it off" in done.stderr
