@@ -1054,6 +1054,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [RBK7](bug-RBK7-last-machine-drained.md) | A team job failed when its last machine was drained |
 | [REC30](bug-REC30-a-batch-ended-beside-its-append.md) | A batch that ended beside its append missed a write to the appended rows |
 | [RLS3](bug-RLS3-the-demo-lacked-a-library.md) | `make demo` failed in a fresh clone |
+| [RLS4](bug-RLS4-wheels-of-two-releases.md) | `make wheel` installed every wheel in `dist/` |
+| [RLS5](bug-RLS5-login-machines-in-the-dashboard.md) | The dashboard counted login machines' caches as used flash |
 | [RST1](bug-RST1-shorter-file-of-an-uncommitted-step.md) | A file that an uncommitted step left shorter counted as lost |
 | [RST2](bug-RST2-listing-exempted-by-an-unlisted-name.md) | A name that a listing never has exempted it |
 | [RST3](bug-RST3-input-made-by-an-earlier-step.md) | An input that an earlier step made was never compared |

@@ -61,6 +61,24 @@ def ask(address: str, query: str) -> list[float]:
         return [float(each["value"][1]) for each in json.load(response)["data"]["result"]]
 
 
+def test_a_login_machines_cache_is_not_the_pools_flash(tmp_path):
+    """RLS5. Such a node offers no flash, so what it used could take the figure past 100%."""
+    (panel,) = (
+        it for it in json.loads(DASHBOARD.read_text())["panels"] if it["title"] == "Flash used"
+    )
+    names = "flash_used_bytes", "flash_capacity_bytes", "programs_only"
+    series = [
+        {"series": f'saltpan_{name}{{job="saltpan", instance="{node}"}}', "values": f"{value}x1"}
+        for node, values in {"holder": (25, 100, 0), "login": (80, 0, 1)}.items()
+        for name, value in zip(names, values, strict=True)
+    ]
+    query = panel["targets"][0]["expr"].replace("$job", "saltpan")
+    check = {"expr": query, "eval_time": "1m", "exp_samples": [{"labels": "{}", "value": 0.25}]}
+    case = {"interval": "1m", "input_series": series, "promql_expr_test": [check]}
+    (tmp_path / "test.yml").write_text(json.dumps({"tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
+
+
 def test_every_panel_has_an_answer(start_pool, tmp_path):
     panels = json.loads(DASHBOARD.read_text())["panels"]
     queries = {
