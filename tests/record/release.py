@@ -79,7 +79,7 @@ RUNS = (
         "history run --workers 1 --ranks 32 --memory 512MiB --seconds 60"
         " --faults kill,wipe,pause,isolate",
     ),
-    Run("jobs", "record.jobs --nodes 6 --seconds 90", (96, 97, 98, 103, 104, 120, 121)),
+    Run("jobs", "record.jobs --nodes 6 --seconds 90", (96, 97, 98, 103, 104, 120, 121, 124)),
     Run("jobs-unsaved", "record.jobs --nodes 5 --seconds 80 --save-every 4", (96, 98, 120, 121)),
     Run("jobs-mpi", "record.jobs --nodes 5 --ranks 4 --seconds 70 --mpi", (98, 117)),
     Run(

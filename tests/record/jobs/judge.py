@@ -140,7 +140,10 @@ class Judge(Timeline):
         saves = {0, *(each["steps"] - 1 for each in self.audits.values())}
         saves.update(each["began"] + 1 for each in self.began if each.get("saves", True))
         for look in self.events["looked"]:
-            promise, counts = 104 if look["looked"] == "vindex" else 103, look["counts"]
+            promise, counts = (
+                {"vindex": 104, "command": 124}.get(look["looked"], 103),
+                look["counts"],
+            )
             self.figures[f"{look['looked']} {'failed' if 'error' in look else 'ok'}"] += 1
             if "error" in look:
                 self.failure(look, promise)

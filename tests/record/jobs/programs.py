@@ -1,10 +1,12 @@
 """The ranks, and those who read what they commit. Each records what it sends and gets back."""
 
 import contextlib
+import errno
 import importlib
 import os
 import signal
 import socket
+import subprocess
 import sys
 import time
 import zlib
@@ -17,6 +19,7 @@ from numpy.typing import NDArray
 
 import saltpan
 
+from ..client import COMMAND
 from ..log import Log, now
 
 ROWS, COLUMNS = 384, 1024
@@ -122,7 +125,17 @@ def by_netcdf(mount: Path, draw: np.random.Generator) -> Iterator[Sighting]:
             time.sleep(draw.choice([0, 0.5, 3]))
 
 
-WAYS = {"vindex": by_vindex, "npy": by_npy, "netcdf": by_netcdf}
+def by_command(mount: Path, _draw: np.random.Generator) -> Iterator[Sighting]:
+    """The command hides its own failures. So if `saltpan mount` succeeds, it has read all."""
+    script = f'sleep 0.5; dd bs=64k status=none if="$0/{DISTURBED}/slabs.npy"; true'
+    words = [COMMAND, "mount", own := f"{mount}-command", "--", "sh", "-c", script, own]
+    if (done := subprocess.run(words, capture_output=True)).returncode:
+        raise OSError(errno.EIO, done.stderr.decode()[-200:])
+    is_whole = len(done.stdout) > PLACES.nbytes
+    yield np.frombuffer(done.stdout[-PLACES.nbytes :] if is_whole else b""), PLACES.ravel()
+
+
+WAYS = {"vindex": by_vindex, "npy": by_npy, "netcdf": by_netcdf, "command": by_command}
 
 
 def reader(dir: Path, way: str, node: int, seed: int) -> None:

@@ -157,6 +157,8 @@ class Objects(Tiers):
 
         if (values := self.import_store(op, node, name)) is None:
             return
+        if self.draw.random() < 0.5:
+            stage(self.pool(self.any_node()), name)
         stage(self.pool(node), name, keep=True)
         self.clear(self.folder.name)
         array = self.pool(self.any_node()).open(f"{name}/v")
