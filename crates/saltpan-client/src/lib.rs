@@ -66,6 +66,7 @@ pub mod spill;
 mod transaction;
 mod trap;
 pub mod trust;
+mod umask;
 mod view;
 mod view_spec;
 mod wire;
@@ -75,7 +76,6 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use allocator::NeverWaiting;
 pub use batch::Batch;
 pub use cancellation::uncancelled;
-pub use catalog::default_mode;
 pub use complaints::{Complaint, Complaints};
 pub use dask::may_be_repeated_by_dask;
 pub use deferral::deferring_signals;
@@ -102,6 +102,7 @@ pub use trap::{
     SYSTEM_CALL_ADVICE, commit_limit, fault_mechanism, has_kernel_faults, has_ordinary_spills,
     has_paged_views, stdio_works, system_calls_work,
 };
+pub use umask::default_mode;
 pub use view::{PinnedSpan, View};
 
 /// What `saltpan-team` needs in order to wait, fork and fail as this crate does.

@@ -12,13 +12,13 @@ use saltpan_proto::status::{LockCursor, LockStatus};
 use saltpan_proto::team::{TeamCall, TeamReply};
 use saltpan_proto::{ArrayListing, Reason};
 
-use crate::catalog::apply_umask;
 use crate::complaints::Complaint;
 use crate::connection::{self, Connection};
 use crate::guard::{GUARD, Guard, guard};
 use crate::interrupt::WaitLimit;
 use crate::remote::{Remote, RemoteRange};
 use crate::session::Session;
+use crate::umask::apply_umask;
 use crate::wire::{unexpected, unpack};
 use crate::{
     ArrayId, Batch, CatalogChange, Committed, Counters, Declared, Error, ErrorKind, Expected,

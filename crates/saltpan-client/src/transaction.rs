@@ -447,7 +447,7 @@ impl Transaction {
         let within_ms = within.as_millis() as u64;
         let (_, answer) = link.ask(match revision {
             Some(mut revision) => {
-                crate::catalog::apply_umask(&mut revision);
+                crate::umask::apply_umask(&mut revision);
                 Call::CommitRevised { txn, within_ms, revision: revision.into() }
             }
             None => Call::Commit { txn, within_ms },

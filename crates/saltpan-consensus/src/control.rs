@@ -93,7 +93,8 @@ impl Control {
         host.spawn(watermark::keep(shared.clone(), disk.clone(), generation));
         host.spawn(discovery::run(shared.clone()));
         host.spawn(duplicates::watch(shared.clone()));
-        host.spawn(formats::keep(shared.clone(), disk));
+        let noting = shared.clone();
+        host.spawn(async move { formats::keep(&noting.formats, disk).await });
         let submitter = Submitter::new(shared.clone());
         Ok(Self {
             shared,

@@ -14,8 +14,6 @@ use saltpan_runtime::Disk;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use crate::shared::Shared;
-
 const FILE_PREFIX: &str = "directory-format-";
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -100,8 +98,7 @@ impl Formats {
 }
 
 /// Notes each format that the pool comes to require, for as long as the node runs.
-pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>) {
-    let formats = &shared.formats;
+pub(crate) async fn keep(formats: &Formats, disk: Arc<dyn Disk>) {
     loop {
         let format = formats.until(|it| (it.required > it.noted).then_some(it.required)).await;
         let note = async {

@@ -9,7 +9,9 @@ use saltpan_proto::{ArrayId, TxnId, User, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::arrays::SavedRecord;
+use crate::footprint::weight_of_copy;
 use crate::snapshot::Snapshot;
+use saltpan_proto::schedule::{MAX_FAILURE_CHARS, MAX_SUFFIX_BYTES};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Catalog {
@@ -62,4 +64,11 @@ pub(crate) struct Discarded {
     pub snapshot: Snapshot,
     /// These keep its version too.
     pub unlisted: OrdMap<ArrayId, Arc<SavedRecord>>,
+}
+
+/// It is paid for beforehand, with all the names that it will list and a failure.
+pub(crate) fn weight_of_schedule(prefix: &str, schedule: &Schedule) -> u64 {
+    let names = schedule.taken.len().max(schedule.retention.keep as usize + 1);
+    let names_bytes = names * (size_of::<(String, u64)>() + prefix.len() + MAX_SUFFIX_BYTES);
+    weight_of_copy(prefix.len() + 4 * schedule.user.gids.len() + MAX_FAILURE_CHARS + names_bytes)
 }

@@ -3,10 +3,8 @@
 //! Every voter must decide alike, so this is reckoned from counts and never measured.
 
 use saltpan_proto::history::LoggedCommit;
-use saltpan_proto::schedule::{MAX_FAILURE_CHARS, MAX_SUFFIX_BYTES};
 use saltpan_proto::{GroupInfo, Piece, Series, Source};
 
-use crate::catalog::Schedule;
 use crate::snapshot::Snapshot;
 
 /// Each includes its part of a Raft snapshot. An entry is priced as if it were retired, which is dearer,
@@ -98,11 +96,4 @@ pub(crate) fn weight_with_purged<'a>(
 
 pub(crate) fn weight_of_commit(commit: &LoggedCommit) -> u64 {
     COMMIT_BYTES + weight_of_text(commit.job.as_deref().map_or(0, str::len))
-}
-
-/// It is paid for beforehand, with all the names that it will list and a failure.
-pub(crate) fn weight_of_schedule(prefix: &str, schedule: &Schedule) -> u64 {
-    let names = schedule.taken.len().max(schedule.retention.keep as usize + 1);
-    let names_bytes = names * (size_of::<(String, u64)>() + prefix.len() + MAX_SUFFIX_BYTES);
-    weight_of_copy(prefix.len() + 4 * schedule.user.gids.len() + MAX_FAILURE_CHARS + names_bytes)
 }

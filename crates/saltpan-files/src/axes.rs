@@ -4,8 +4,6 @@ use std::collections::{HashMap, HashSet};
 
 use saltpan_proto::ArraySpec;
 
-use crate::classic::last_part;
-
 /// The dimensions so far. As in xarray's engine, the first array decides a length, and others get `time_13`.
 pub(crate) struct Axes {
     lengths: HashMap<String, u64>,
@@ -37,4 +35,9 @@ impl Axes {
         }
         (dim, length)
     }
+}
+
+/// `temp`, of `ocean/temp`.
+pub(crate) fn last_part(name: &str) -> &str {
+    name.rsplit('/').next().unwrap_or(name)
 }

@@ -3,7 +3,8 @@
 use saltpan_client::{Access, ArrayInfo, Error, GroupInfo, Listing, Result};
 use serde_json::Value;
 
-use crate::classic::{Declared, last_part};
+use crate::axes::last_part;
+use crate::classic::Declared;
 use crate::paths::{join, parent};
 
 /// Whether a listing's lengths are of one version. They are once it has been pinned.

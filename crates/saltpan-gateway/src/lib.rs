@@ -13,6 +13,7 @@ mod block_cache;
 mod blocklist;
 mod config;
 mod dependants;
+mod found;
 mod gateway;
 mod governor;
 mod headroom;

@@ -11,7 +11,9 @@ use saltpan_consensus::Control;
 use saltpan_engine::Engine;
 use saltpan_flash::{ShardStore, StoreConfig};
 use saltpan_proto::recovery::Resume;
-use saltpan_proto::{ArrayId, NodeId, PoolId, TxnId, User, VOTERS};
+use saltpan_proto::{
+    ArrayId, ArraySpec, CatalogChange, Error, NodeId, PoolId, TxnId, User, VOTERS,
+};
 use saltpan_runtime::fake::{
     Conditions, FakeArchives, FakeDisk, FakeHost, FakeNetwork, SeededRng, World,
 };
@@ -125,7 +127,7 @@ impl Cluster {
             programs,
             disks,
             archives: (scenario.has_archives)
-                .then(|| FakeArchives::new(world.rng(), &crate::archives::NAMES).into()),
+                .then(|| FakeArchives::new(world.rng(), &crate::scenario::ARCHIVES).into()),
             history: Mutex::new(History { nodes: scenario.nodes, ..History::default() }),
             scenario,
             unscrubbed: Mutex::default(),
@@ -383,4 +385,10 @@ impl Platform for Traced {
     fn now(&self) -> Duration {
         self.0.now()
     }
+}
+
+pub async fn create(node: Node, spec: ArraySpec) -> Result<ArrayId, Error> {
+    let name = spec.name.clone();
+    node.engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o600 }).await?;
+    Ok(node.engine.array(&name).await?.id)
 }

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use saltpan_proto::{ArrayId, ArraySpec, CatalogChange, Edit, Error, Revision};
+use saltpan_proto::{ArraySpec, Edit, Error, Revision};
 use saltpan_runtime::fake::{DiskImage, SeededRng, World};
 
 use crate::arrays::Array;
+use crate::cluster::create;
 use crate::cluster::{Cluster, Node, Programs, operator};
 use crate::history::History;
 use crate::nemesis::{Histories, Nemesis};
@@ -125,12 +126,6 @@ async fn set_up(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<Vec<DiskImage
     cluster.arrays.send_replace(Some(ids));
     cluster.history().load = cluster.world.now()..Duration::MAX;
     Ok(first_images)
-}
-
-pub async fn create(node: Node, spec: ArraySpec) -> Result<ArrayId, Error> {
-    let name = spec.name.clone();
-    node.engine.catalog(&operator(), CatalogChange::Create { spec, mode: 0o600 }).await?;
-    Ok(node.engine.array(&name).await?.id)
 }
 
 /// Their names come first, so a snapshot lists the arrays that are written in its last log entry.

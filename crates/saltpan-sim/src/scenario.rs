@@ -320,3 +320,9 @@ impl Scenario {
         (self.voters() - 1) / 2
     }
 }
+
+pub(crate) const COLD: &str = "cold";
+
+pub(crate) const FLAKY: &str = "flaky";
+
+pub(crate) const ARCHIVES: [&str; 2] = [COLD, FLAKY];

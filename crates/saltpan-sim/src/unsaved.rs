@@ -95,7 +95,7 @@ impl Job {
     pub async fn start(cluster: &Arc<Cluster>) -> Result<Self, Violation> {
         let spec = ArraySpec::of_bytes(NAME, &[ROWS as u64 + 1, COLUMNS as u64]);
         let created =
-            cluster.on_any(&cluster.world.rng(), |node| crate::run::create(node, spec)).await;
+            cluster.on_any(&cluster.world.rng(), |node| crate::cluster::create(node, spec)).await;
         let Some(Ok(array)) = created else {
             return Promise::Progress.broken(format!("creating {NAME:?} gave {created:?}"));
         };

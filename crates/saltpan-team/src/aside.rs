@@ -9,7 +9,7 @@ use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
 
 use crate::rights::open_up_folder;
-use crate::undo::open;
+use crate::undo_notes::open;
 
 /// On a full disk, bytes are set aside in files of this size.
 const PIECE_BYTES: u64 = 1 << 20;

@@ -28,8 +28,9 @@ use saltpan_proto::preload::{
 use crate::environment;
 use crate::open_files::{Descriptor, inherited};
 use crate::undo::{self, UndoLogs};
+use crate::unlogged::unlogged;
 use saltpan_client::process::PerProcess;
-use saltpan_client::process::{mute_looks, start_file_log};
+use saltpan_client::process::start_file_log;
 use saltpan_client::{ArrayId, PoolId, lock};
 
 /// With a process's id after them, the records that mark its repeatable blocks.
@@ -48,14 +49,6 @@ pub const NEEDS_PRELOAD: &str = "a restartable job needs the preloaded library, 
 /// A file's size, and when it was last written, in nanoseconds since 1970.
 pub type Signature = (u64, i64);
 pub(crate) const MISSING: Signature = (0, 0);
-
-/// Does some work whose looks for files are not the program's.
-pub(crate) fn unlogged<T>(work: impl FnOnce() -> T) -> T {
-    let was_muted = mute_looks(true);
-    let result = work();
-    mute_looks(was_muted);
-    result
-}
 
 pub(crate) fn signature(path: &Path) -> Signature {
     let found = unlogged(|| std::fs::metadata(path)).ok().filter(std::fs::Metadata::is_file);

@@ -9,7 +9,6 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::inputs::digest;
-use crate::outputs::real;
 
 /// A rank follows this many names between two steps.
 pub(crate) const MAX_LOOKS: usize = 65_536;
@@ -66,4 +65,10 @@ pub(crate) fn changed_by_rollback(path: &Path) -> String {
         "this job has looked for {path:?} before its team had formed, and its last attempt's change to \
          that was undone only then; carry the job on again"
     )
+}
+
+/// The file may be gone, and so may the folders above it.
+pub(crate) fn real(path: &Path) -> PathBuf {
+    let within = || Some(real(path.parent()?).join(path.file_name()?));
+    path.canonicalize().ok().or_else(within).unwrap_or_else(|| path.into())
 }

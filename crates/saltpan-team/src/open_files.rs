@@ -17,7 +17,7 @@ fn entries(folder: String) -> impl Iterator<Item = PathBuf> {
 }
 
 fn is_named_file(path: &Path) -> bool {
-    crate::file_log::unlogged(|| path.metadata()).is_ok_and(|it| it.is_file() && it.nlink() > 0)
+    crate::unlogged::unlogged(|| path.metadata()).is_ok_and(|it| it.is_file() && it.nlink() > 0)
 }
 
 pub(crate) fn descriptors(pid: u32) -> impl Iterator<Item = Descriptor> {

@@ -19,7 +19,7 @@ use saltpan_proto::preload::{FileUse, is_in_hidden_folder, is_of_the_system};
 use serde::{Deserialize, Serialize};
 
 use crate::file_log::{self, FileEvent, MISSING, Signature, signature};
-use crate::looks::{Looks, MAX_LOOKS};
+use crate::looks::{Looks, MAX_LOOKS, real};
 use crate::open_files::{descriptors, family, mappings};
 use crate::shared_outputs::{Corrections, FileReport};
 use saltpan_client::lock;
@@ -116,12 +116,6 @@ fn lost(path: &Path) -> String {
         "the job cannot be restarted, because {path:?} is gone, or shorter than its committed steps \
          left it; put it back, or open it inside `team.repeatable()` if it may start afresh"
     )
-}
-
-/// The file may be gone, and so may the folders above it.
-pub(crate) fn real(path: &Path) -> PathBuf {
-    let within = || Some(real(path.parent()?).join(path.file_name()?));
-    path.canonicalize().ok().or_else(within).unwrap_or_else(|| path.into())
 }
 
 fn covers(all: &BTreeSet<PathBuf>, path: &Path) -> bool {

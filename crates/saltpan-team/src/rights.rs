@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{self, FileType, Gid, Mode};
 use saltpan_proto::preload::Was;
 
-use crate::undo::{Note, entries};
+use crate::undo_notes::{Note, entries};
 
 /// The first rights of a file or folder, and a name that it may have.
 struct First {

@@ -10,7 +10,7 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use crate::inputs::digest;
-use crate::undo::open;
+use crate::undo_notes::open;
 
 /// A rank that has changed more names in a step counts as having changed all.
 const MAX_CHANGED: usize = 16_384;

@@ -20,30 +20,20 @@ use crate::overtaking::{self, Report, Watch};
 use crate::record::{Fence, Phase, Record};
 use crate::requeue::Run;
 use crate::shared_outputs::{self, FileReport};
+use crate::step::Step;
 use crate::trail::Trail;
 use crate::undo::UndoLogs;
+use crate::unlogged::unlogged;
 use crate::unsaved::{Interval, SaveEvery};
 use crate::{exit, file_log, guard, lookups, outputs, step_log};
 use saltpan_client::process::WaitLimit;
 use saltpan_client::{
-    Error, ErrorKind, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, TxnId,
-    Version,
+    Error, ErrorKind, Expected, Outcome, Pool, Reason, Result, Revision, Transaction, Version,
 };
 
 /// How long ranks wait for their launcher to move them off a draining node.
 const MOVED_WITHIN: Duration = Duration::from_secs(60);
 const MAX_WARNINGS: usize = 8;
-
-/// A step that has begun.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Step {
-    /// Its place in its loop, from 0.
-    pub number: u64,
-    /// Its transactions are parts of this batch.
-    pub batch: TxnId,
-    /// Whether its end is a commit. A later one, or a [`finish`](crate::Team::finish), saves it otherwise.
-    pub saves: bool,
-}
 
 /// What is known of a program's own variables, which a restart gives their first values again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
@@ -228,8 +218,7 @@ impl Steps {
         self.undo = file_log::undo_logs(fence.pool, fence.record);
         if self.is_restartable && fence.is_restart {
             let roll_back = || saltpan_client::guard::exempt(|| self.roll_back(&pool));
-            let undone =
-                from_rank_0(channel, Op::Broadcast { root: 0 }, || file_log::unlogged(roll_back))?;
+            let undone = from_rank_0(channel, Op::Broadcast { root: 0 }, || unlogged(roll_back))?;
             let undone = Vec::from_iter(undone.into_iter().map(PathBuf::from));
             if !undone.is_empty()
                 && let Some(path) = outputs::looks().find(&undone)

@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
 use std::io::{BufRead, BufReader, Result};
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -19,8 +18,9 @@ use saltpan_client::{ArrayId, PoolId};
 use saltpan_proto::preload::{UNDO_PREFIX, Was};
 
 use crate::aside::{Aside, copy_sparsely, lacks_room};
-use crate::file_log::unlogged;
 use crate::rights::Rights;
+use crate::undo_notes::{Note, entries, open};
+use crate::unlogged::unlogged;
 
 /// Where a job that starts here keeps its undo logs: the working folder, or home if that is read-only.
 pub(crate) fn base() -> PathBuf {
@@ -138,16 +138,6 @@ impl UndoLogs {
     }
 }
 
-pub(crate) fn entries(folder: &Path) -> Result<Vec<PathBuf>> {
-    let entries = fs::Dir::new(open(folder, OFlags::DIRECTORY, 0)?)?;
-    let path = |it: fs::DirEntry| folder.join(OsStr::from_bytes(it.file_name().to_bytes()));
-    entries.map(|it| Ok(path(it?))).collect()
-}
-
-pub(crate) fn open(path: &Path, flags: OFlags, mode: u32) -> Result<File> {
-    Ok(fs::open(path, flags | OFlags::CLOEXEC, Mode::from_raw_mode(mode))?.into())
-}
-
 /// Those that count: not the ones whose calls have all failed.
 fn read_notes(log: &Path) -> Result<Vec<Note>> {
     let all = entries(log)?;
@@ -157,41 +147,7 @@ fn read_notes(log: &Path) -> Result<Vec<Note>> {
     notes.map(|it| Note::read(it)).collect()
 }
 
-/// What one name had.
-pub(crate) struct Note {
-    pub was: Was,
-    pub device: u64,
-    pub inode: u64,
-    bytes: u64,
-    pub mode: u32,
-    pub group: u32,
-    pub path: PathBuf,
-}
-
 impl Note {
-    pub fn read(entry: &Path) -> Result<Self> {
-        let note = Self::parse(entry.read_link()?.as_os_str().as_bytes());
-        note.ok_or_else(|| std::io::ErrorKind::InvalidData.into())
-    }
-
-    fn parse(text: &[u8]) -> Option<Self> {
-        let mut fields = text.splitn(7, |&byte| byte == b' ');
-        let mut number = || str::from_utf8(fields.next()?).ok()?.parse::<u64>().ok();
-        Some(Self {
-            was: *Was::ALL.get(number()? as usize)?,
-            device: number()?,
-            inode: number()?,
-            bytes: number()?,
-            mode: number()? as u32,
-            group: number()? as u32,
-            path: OsStr::from_bytes(fields.next()?).into(),
-        })
-    }
-
-    pub fn existed(&self) -> bool {
-        matches!(self.was, Was::File | Was::Folder)
-    }
-
     fn undo(&self, log: &Path, aside: &Aside<'_>) -> Result<()> {
         let now = self.path.symlink_metadata().ok();
         // The step's own may have got the inode of one that it removed.

@@ -10,7 +10,7 @@ use saltpan_client::{Error, Result, TxnId};
 use saltpan_proto::team::{Pass, Verdict};
 
 use crate::channel::Channel;
-use crate::steps::Step;
+use crate::step::Step;
 
 /// Which of a loop's steps are saved, besides the last and one that a drain asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

@@ -28,7 +28,7 @@ use saltpan_proto::preload::MPI_RANK_VARIABLES;
 use serde::{Deserialize, Serialize};
 use signal_hook::iterator::Signals;
 
-use super::ranks::start_watchdog;
+use super::watchdog::start_watchdog;
 
 /// How long one end waits for the other: to listen, to take the command, or to exit once it is killed.
 const LISTEN_WITHIN: Duration = super::CONTACT_LIMIT;

@@ -16,6 +16,7 @@ mod launch;
 mod output;
 mod placement;
 mod ranks;
+mod watchdog;
 mod world;
 
 use std::ffi::OsString;

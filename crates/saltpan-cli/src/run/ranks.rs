@@ -14,11 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::guest::Guest;
 use super::output::{Output, Relay};
+use super::watchdog::start_watchdog;
 use super::world::{Request, START_WITHIN, World};
 
-/// It leads the ranks' process group, and kills the group once its input ends, as that does however
-/// the launcher dies.
-const WATCHDOG: &str = "trap '' HUP INT TERM; read _; kill -KILL 0";
 const START_SLICE: Duration = Duration::from_millis(250);
 /// How long the last output of ranks that have ended is waited for.
 const OUTPUT_GRACE: Duration = Duration::from_secs(1);
@@ -36,11 +34,6 @@ pub fn become_rank(files_limit: u64) -> io::Result<()> {
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let limit = Rlimit { current: Some(files_limit), ..process::getrlimit(Resource::Nofile) };
     Ok(process::setrlimit(Resource::Nofile, limit)?)
-}
-
-/// Starts a [`WATCHDOG`], whose process id is that of its group.
-pub fn start_watchdog() -> io::Result<Child> {
-    Command::new("/bin/sh").args(["-c", WATCHDOG]).stdin(Stdio::piped()).process_group(0).spawn()
 }
 
 /// How a node's ranks stand.

@@ -11,19 +11,18 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use saltpan_proto::history::{CommitKind, History, LoggedCommit, MAX_LOGGED_COMMITS};
-use saltpan_proto::{ArrayId, User, Version};
+use saltpan_proto::history::{History, LoggedCommit, MAX_LOGGED_COMMITS};
+use saltpan_proto::{ArrayId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::Directory;
 use crate::footprint::{LOG_BYTES, weight_of_commit};
 
 /// The logs have one part in this many of the room.
-const ROOM_DIVISOR: u64 = 32;
+pub(crate) const ROOM_DIVISOR: u64 = 32;
 /// A new commit may have a longer job name than several old ones, and the room may have shrunk.
 const MAX_DROPPED_AT_ONCE: usize = 8;
 /// The version of a line that was written under a hidden name. Such a line is its log's only one.
-const UNPUBLISHED: Version = Version(0);
+pub(crate) const UNPUBLISHED: Version = Version(0);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CommitLogs {
@@ -68,7 +67,7 @@ impl CommitLogs {
     }
 
     /// Gives the commits that it had.
-    pub(super) fn remove(&mut self, id: ArrayId) -> VecDeque<LoggedCommit> {
+    pub fn remove(&mut self, id: ArrayId) -> VecDeque<LoggedCommit> {
         let Some(log) = self.by_array.remove(&id) else { return VecDeque::new() };
         self.by_length.remove(&(log.commits.len(), id));
         self.memory_bytes -= LOG_BYTES + log.commits.iter().map(weight_of_commit).sum::<u64>();
@@ -76,7 +75,7 @@ impl CommitLogs {
     }
 
     /// The other array must have no log.
-    fn transfer(&mut self, from: ArrayId, to: ArrayId) {
+    pub fn transfer(&mut self, from: ArrayId, to: ArrayId) {
         let Some(log) = self.by_array.remove(&from) else { return };
         if self.by_length.remove(&(log.commits.len(), from)).is_some() {
             self.by_length.insert((log.commits.len(), to));
@@ -84,15 +83,15 @@ impl CommitLogs {
         self.by_array.insert(to, log);
     }
 
-    fn newest(&self, id: ArrayId) -> Option<&LoggedCommit> {
+    pub fn newest(&self, id: ArrayId) -> Option<&LoggedCommit> {
         self.by_array.get(&id)?.commits.front()
     }
 
-    fn newest_mut(&mut self, id: ArrayId) -> Option<&mut LoggedCommit> {
+    pub fn newest_mut(&mut self, id: ArrayId) -> Option<&mut LoggedCommit> {
         Arc::make_mut(self.by_array.get_mut(&id)?).commits.front_mut()
     }
 
-    fn add(&mut self, id: ArrayId, commit: LoggedCommit, room_bytes: u64) {
+    pub fn add(&mut self, id: ArrayId, commit: LoggedCommit, room_bytes: u64) {
         let log = Arc::make_mut(self.by_array.entry(id).or_default());
         let length = log.commits.len();
         if let Some(same) = log.commits.front_mut().filter(|it| it.version == commit.version) {
@@ -127,63 +126,5 @@ impl CommitLogs {
             self.by_length.insert((length - 1, id));
         }
         true
-    }
-}
-
-impl Directory {
-    /// Notes that the entry which is being applied has changed so many bytes of an array for a user.
-    pub(crate) fn log_commit(&mut self, id: ArrayId, user: &User, kind: CommitKind, bytes: u64) {
-        let Some(array) = self.arrays.get(id).filter(|it| !it.is_deleted()) else { return };
-        let (version, time, job) = (self.version, self.arrays.unix_s, user.job.clone());
-        let commit = LoggedCommit { version, time, uid: user.uid, job, bytes, kind };
-        let is_new = self.arrays.commit_logs.newest(id).is_none_or(|it| it.version == UNPUBLISHED);
-        if is_new && self.arrays.tree.is_hidden(id) {
-            self.log_hidden(id, commit, array.spec.bytes());
-        } else {
-            self.date_hidden_line(id);
-            self.add_line(id, commit);
-        }
-    }
-
-    /// The array `new`, which has just taken the name of `old` as a rewrite of it, goes on with its log.
-    /// Not if it has other permissions, since other users could then read that.
-    pub(crate) fn log_rewrite(&mut self, old: ArrayId, new: ArrayId) {
-        let access = |id| self.arrays.get(id).map(|it| it.access);
-        let is_new = self.arrays.commit_logs.newest(new).is_none_or(|it| it.version == UNPUBLISHED);
-        if !is_new || access(old) != access(new) {
-            return;
-        }
-        self.date_hidden_line(old);
-        let filled = self.arrays.commit_logs.remove(new);
-        self.arrays.commit_logs.transfer(old, new);
-        for commit in filled {
-            let (version, time) = (self.version, self.arrays.unix_s);
-            self.add_line(new, LoggedCommit { version, time, ..commit });
-        }
-    }
-
-    /// Bytes that are filled twice count twice, up to the array's size.
-    fn log_hidden(&mut self, id: ArrayId, step: LoggedCommit, array_bytes: u64) {
-        let bytes = if step.kind == CommitKind::Truncate { 0 } else { step.bytes };
-        let kind = step.kind.with(CommitKind::Write);
-        self.add_line(id, LoggedCommit { version: UNPUBLISHED, bytes, kind, ..step });
-        if let Some(line) = self.arrays.commit_logs.newest_mut(id) {
-            line.bytes = line.bytes.min(array_bytes);
-        }
-    }
-
-    fn date_hidden_line(&mut self, id: ArrayId) {
-        if self.arrays.commit_logs.newest(id).is_some_and(|it| it.version == UNPUBLISHED) {
-            let published_at = self.arrays.published_at(id);
-            self.arrays
-                .commit_logs
-                .newest_mut(id)
-                .into_iter()
-                .for_each(|it| it.version = published_at);
-        }
-    }
-
-    fn add_line(&mut self, id: ArrayId, commit: LoggedCommit) {
-        self.arrays.commit_logs.add(id, commit, self.nodes.room_bytes / ROOM_DIVISOR);
     }
 }

@@ -7,7 +7,7 @@ mod capture;
 mod changes;
 mod checks;
 mod closing;
-mod commit_log;
+pub(crate) mod commit_log;
 mod copies;
 mod edit;
 mod excerpt;

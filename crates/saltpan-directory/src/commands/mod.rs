@@ -15,6 +15,7 @@ pub(crate) mod joint_commit;
 mod joint_lock;
 mod lapses;
 pub(crate) mod locking;
+mod logging;
 pub(crate) mod map_changes;
 mod moved_bytes;
 pub(crate) mod outliner;

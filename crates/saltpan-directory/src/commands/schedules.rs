@@ -11,8 +11,7 @@ use saltpan_proto::{Error, Page, Result, TxnId, User, Version};
 
 use crate::Directory;
 use crate::budget::{SNAPSHOT_STEPS, StepBudget, VISIT_STEPS};
-use crate::catalog::Schedule;
-use crate::footprint::weight_of_schedule;
+use crate::catalog::{Schedule, weight_of_schedule};
 use crate::outcomes::Attempt;
 use crate::rules::names::{missing, not_owned};
 use crate::snapshot::Snapshot;

@@ -1,7 +1,8 @@
 //! What a whole directory weighs, and whether that fits the voters.
 
 use crate::Directory;
-use crate::footprint::{weight_of_schedule, weight_with_purged};
+use crate::catalog::weight_of_schedule;
+use crate::footprint::weight_with_purged;
 use crate::rules::shares::Shares;
 
 /// How far a directory is too large for its voters.

@@ -9,7 +9,7 @@ use saltpan_proto::{ArraySpec, BLOCK_BYTES, Error, GroupInfo, Result};
 
 use self::attribute::Attributes;
 pub use self::file::ClassicFile;
-pub(crate) use self::schema::{Declared, FILL_VALUE, LEFT_OUT, last_part};
+pub(crate) use self::schema::{Declared, FILL_VALUE, LEFT_OUT};
 use self::schema::{Schema, Variable};
 use crate::layout::{Layout, Section};
 pub(crate) use attribute::fill_element;

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use super::attribute::{self, Attribute, Attributes};
 use super::types::Type;
 use crate::axes::Axes;
+use crate::axes::last_part;
 use crate::dtype::Dtype;
 
 /// The global attribute that names all that the file lacks.
@@ -189,9 +190,4 @@ fn is_name(name: &str) -> bool {
         && !name.contains(|it: char| it == '/' || it.is_ascii_control())
         && !name.ends_with(' ')
         && unicode_normalization::is_nfc(name)
-}
-
-/// `temp`, of `ocean/temp`.
-pub(crate) fn last_part(name: &str) -> &str {
-    name.rsplit('/').next().unwrap_or(name)
 }

@@ -10,7 +10,7 @@ use saltpan_client::{
 };
 
 use super::snapshot_names::SnapshotNames;
-use crate::classic::last_part;
+use crate::axes::last_part;
 use crate::paths::{join, parent};
 
 const SNAPSHOTS: &str = ".snapshots";

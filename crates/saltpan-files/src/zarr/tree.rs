@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 
 use super::documents::NAMES;
-use crate::classic::last_part;
+use crate::axes::last_part;
 use crate::members::{Lengths, Members, Readers, check_is_dataset};
 use crate::paths::{join, parent};
 

@@ -14,9 +14,10 @@ use super::state::Session;
 use super::transaction::OpenTxn;
 use crate::account::Metric;
 use crate::block_cache::{Filling, NewBlock, PinnedBlock};
+use crate::found::Found;
 use crate::plan_room::Held;
 use crate::shared_memory::{Shape, Slot};
-use crate::tiers::{Found, memory_failure};
+use crate::tiers::memory_failure;
 
 /// Some bytes of one block of a range, and which immutable bytes they turned out to be.
 pub(super) struct BlockRead {

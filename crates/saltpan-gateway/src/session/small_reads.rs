@@ -18,8 +18,9 @@ use super::state::Session;
 use super::transaction::OpenTxn;
 use crate::account::Metric;
 use crate::block_cache::PinnedBlock;
+use crate::found::Found;
 use crate::plan_room::ManyPlans;
-use crate::tiers::{Found, memory_failure};
+use crate::tiers::memory_failure;
 
 /// The bytes that are fetched and cached as one: a frame, or else exactly a run.
 struct Unit<'a> {

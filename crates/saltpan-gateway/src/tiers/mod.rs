@@ -18,7 +18,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use saltpan_engine::{Encoded, Engine, Fetched, Plan, Sources, Transaction, Urgency};
+use saltpan_engine::{Encoded, Engine, Plan, Transaction, Urgency};
 use saltpan_memory::{Access, Key, Priority};
 use saltpan_proto::{Error, Result};
 use saltpan_runtime::{Counter, Service};
@@ -32,6 +32,7 @@ pub(crate) use self::whole_blocks::WholeBlocks;
 use crate::account::Metric;
 use crate::block_cache::{BlockCache, PinnedBlock};
 use crate::config::GatewayConfig;
+use crate::found::Found;
 
 /// Caching a shard on flash costs a transfer and a write, so it takes this many more sweeps to pay.
 const MIN_SWEEPS_FOR_FLASH: u32 = 3;
@@ -45,33 +46,6 @@ pub(crate) struct Tiers {
     memory: Arc<MemoryCopies>,
     compress: bool,
     expanded_bytes: Counter,
-}
-
-/// Bytes that one of the tiers, or their holders, gave.
-pub(crate) struct Found {
-    /// May be empty if they were not compressed, and have been put in their place.
-    pub encoded: Encoded,
-    /// Where from.
-    pub metric: Metric,
-    /// Empty unless they came from flash.
-    sources: Sources,
-}
-
-impl Found {
-    pub fn at_holders(Fetched { encoded, sources }: Fetched) -> Self {
-        let metric = match (sources.has_remote(), sources.has_cached()) {
-            _ if sources.is_mostly_memory() => Metric::MemoryHitBytes,
-            (true, _) => Metric::PeerFlashHitBytes,
-            (false, true) => Metric::FlashCacheHitBytes,
-            (false, false) => Metric::LocalFlashHitBytes,
-        };
-        Self { encoded, metric, sources }
-    }
-
-    fn in_memory(encoded: Encoded, metric: Metric, out: Option<&mut [u8]>) -> Result<Self> {
-        out.map_or(Ok(()), |out| encoded.decode_part(0, out))?;
-        Ok(Self { encoded, metric, sources: Sources::default() })
-    }
 }
 
 impl Tiers {

@@ -52,7 +52,7 @@ impl Files {
     pub async fn start(cluster: &Arc<Cluster>) -> Result<Self, Violation> {
         let spec = ArraySpec::of_bytes(NAME, &SHAPE.map(|it| it as u64));
         let created =
-            cluster.on_any(&cluster.world.rng(), |node| crate::run::create(node, spec)).await;
+            cluster.on_any(&cluster.world.rng(), |node| crate::cluster::create(node, spec)).await;
         let (Some(Ok(array)), Some(archives)) = (created.clone(), cluster.archives.clone()) else {
             return Promise::Progress.broken(format!("creating {NAME:?} gave {created:?}"));
         };

@@ -19,10 +19,7 @@ use tokio::time::sleep;
 pub use self::files::Files;
 use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, operator};
-
-const COLD: &str = "cold";
-const FLAKY: &str = "flaky";
-pub const NAMES: [&str; 2] = [COLD, FLAKY];
+use crate::scenario::{ARCHIVES, COLD, FLAKY};
 
 pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
     let (rng, archives) = (cluster.world.rng(), cluster.archives.clone().expect("it has them"));
@@ -85,7 +82,7 @@ async fn begin(node: &Node, ranges: Vec<Declared>) -> Result<Transaction> {
 /// Once every array is deleted.
 pub fn find_leak(cluster: &Cluster) -> Result<(), String> {
     let Some(archives) = &cluster.archives else { return Ok(()) };
-    NAMES.iter().for_each(|name| archives.set_faults(name, ArchiveFaults::default()));
-    let left = NAMES.iter().flat_map(|name| archives.files(name)).find(|path| is_private(path));
+    ARCHIVES.iter().for_each(|name| archives.set_faults(name, ArchiveFaults::default()));
+    let left = ARCHIVES.iter().flat_map(|name| archives.files(name)).find(|path| is_private(path));
     left.map_or(Ok(()), |path| Err(format!("an archive still has {path:?}")))
 }
