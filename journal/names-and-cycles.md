@@ -19,3 +19,14 @@ reason, so every other path would have had to strip it again. The check now note
 | The directory's `arrays/mod.rs` and `doubts/mod.rs` | `Arrays::check_not_in_doubt` reads the private fields of `Doubts`. |
 
 **Tests** are filed by subject, under their old file names. The same 3,595 were collected before and after. `tests/regressions/` had seven lint exemptions for all its files; each folder now names the files and rules that need one.
+
+## Before 0.4
+
+The features of 0.4 added cycles again, since nothing checks for them: 22, by a script that follows `use` and leaves out a module's imports from its parents. Eleven went by moving one function or type. Eleven are left:
+
+| Files | Why |
+|---|---|
+| The engine's `node.rs` and 60 others | `Node` holds the queue of begins, the cache of maps and the catalog of unsaved steps, and what those keep holds the node. No move ends that: each needs a narrow interface in place of `Node`. |
+| The client's and the gateway's mailboxes; the codec's filter and its vector code; Zarr's elements and JSON | Each pair was being changed for speed or for a wrong answer at the time. |
+| Three in `proto`; the preloaded library's file log; the fake host and its world | Types that name each other. |
+| `Pool.clone` and `housekeeping` | The method's name is fixed, and it is built on a restore's code, which takes a pool. |
