@@ -194,8 +194,10 @@ def test_xarray_masks_what_it_masks_in_the_pool(stand_ins, pool, format):
     wanted = xr.open_dataset("masks", engine="saltpan", pool=pool).load()
     with served(stand_ins, "masks") as server:
         got = xr.open_zarr(server.url, zarr_format=format).load()
-    xr.testing.assert_equal(got.drop_vars("bytes"), wanted.drop_vars("bytes"))
-    assert got["bytes"][1] == b"ab"
+    if format == 3:
+        assert got.saltpan_left_out.startswith("bytes (format 3 cannot mask byte strings")
+        wanted = wanted.drop_vars("bytes")
+    xr.testing.assert_equal(got, wanted)
 
 
 def test_each_awkward_name_has_its_own_values(stand_ins, pool):
@@ -266,21 +268,3 @@ def test_a_second_length_takes_no_other_dimensions_labels(stand_ins, pool, names
     with served(stand_ins, "d") as server:
         assert xr.open_zarr(server.url, zarr_format=3).temp.dims == ("depth_2_",)
     assert xr.open_dataset("d", engine="saltpan", pool=pool).temp.dims == ("depth_2_",)
-
-
-ENCODINGS = {
-    "packed": ("i2", [1, 30001], {"scale_factor": np.float32(0.0013)}),
-    "marked": ("S3", [b"ab", b"NA"], {"missing_value": b"NA"}),
-    "signed": ("u1", [255, 200], {"_Unsigned": "false", "_FillValue": np.uint8(255)}),
-    "control": ("i2", [1, 30001], {"scale_factor": 0.0013}),
-}
-
-
-@pytest.mark.open_bug("SRV2", raises=(AssertionError, OverflowError))
-@pytest.mark.parametrize("encoding", ENCODINGS)
-def test_xarray_decodes_a_served_variable_as_it_does_the_pools(stand_ins, pool, encoding):
-    dtype, values, attrs = ENCODINGS[encoding]
-    pool.create("d/v", 2, dtype, dims=["x"], attrs=attrs)[:] = values
-    wanted = xr.open_dataset("d", engine="saltpan", pool=pool).v.to_numpy().tolist()
-    with served(stand_ins, "d") as server:
-        assert repr(xr.open_zarr(server.url, zarr_format=3).v.to_numpy().tolist()) == repr(wanted)

@@ -219,4 +219,6 @@ def _decode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
         value = base64.b64decode(value)
     elif isinstance(value, str) and dtype.kind == "f" and value.endswith("="):
         (value,) = struct.unpack("<d", base64.b64decode(value))
+    elif isinstance(value, int) and value < 0 and dtype.kind == "u":  # As `_Unsigned` shows it.
+        value = np.asarray(value, f"i{dtype.itemsize}").astype(dtype)
     return value if value is None or dtype.kind == "U" else np.asarray(value, dtype)[()]

@@ -14,6 +14,7 @@ from typing import Any
 import xarray as xr
 from xarray.backends import AbstractDataStore, BackendEntrypoint
 from xarray.backends.store import StoreBackendEntrypoint
+from xarray.coding.variables import EndianCoder
 
 from saltpan import _cf, _dataset, _indexing
 from saltpan.errors import NotFound
@@ -162,6 +163,8 @@ def _raw_variable(variable: _dataset.Variable, dims: tuple[str, ...]) -> xr.Vari
     raw = xr.Variable(dims, data, variable.attrs, encoding)
     if variable.dtype.kind == "b":
         raw.attrs.pop("_FillValue", None)  # Zarr format 2 has False, which is not a missing value.
+    if "_Unsigned" in raw.attrs and not variable.dtype.isnative:
+        return EndianCoder().decode(raw)  # xarray would mask the fill value with its bytes swapped.
     return raw
 
 

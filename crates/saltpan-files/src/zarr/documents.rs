@@ -9,7 +9,8 @@ use super::ZarrFormat;
 use super::data_type::DataType;
 use super::element::Element;
 use super::grid::Grid;
-use super::json::{self, Fields, NotFinite, object, text};
+use super::json::{self, Fields, NotFinite, Stored, list, object, text};
+use super::marks::{MISSING_VALUE, Marks, swaps_sign};
 use crate::classic::FILL_VALUE;
 use crate::paths::join;
 
@@ -19,12 +20,18 @@ pub(super) const NAMES: [&str; 5] = ["zarr.json", ".zarray", ".zgroup", ".zattrs
 const REAL_TYPE: &str = "saltpan_dtype";
 /// The name in the pool, on an array or a group that has another here.
 const REAL_NAME: &str = "saltpan_name";
+const NOT_JSON: Why = "its attributes are not JSON";
+
+/// Why a store, or one of its formats, cannot have an array.
+pub(super) type Why = &'static str;
 
 /// An array, as the store has it.
 pub(super) struct Described<'a> {
     pub(super) spec: &'a ArraySpec,
     pub(super) dims: Vec<String>,
     pub(super) grid: &'a Grid,
+    /// An element that has not been written.
+    pub(super) unwritten: &'a [u8],
     pub(super) real_name: Option<&'a str>,
 }
 
@@ -40,19 +47,22 @@ impl<'a> Documents<'a> {
         Self { formats, by_key: BTreeMap::new(), nodes: Fields::new() }
     }
 
-    /// None, with nothing added, if its attributes are no JSON object.
-    pub(super) fn add_array(&mut self, path: &str, array: &Described<'_>) -> Option<()> {
-        for format in self.formats {
-            if *format == ZarrFormat::Two {
-                let (metadata, attributes) = array.in_format_2()?;
-                self.by_key.insert(join(path, ".zarray"), metadata);
-                self.by_key.insert(join(path, ".zattrs"), attributes);
-            } else {
-                self.nodes.insert(path.into(), array.in_format_3(NotFinite::Bare)?);
-                self.by_key.insert(join(path, "zarr.json"), array.in_format_3(NotFinite::Quoted)?);
-            }
+    /// It adds nothing if it fails.
+    pub(super) fn add_array(
+        &mut self,
+        path: &str,
+        array: &Described<'_>,
+        format: ZarrFormat,
+    ) -> Result<(), Why> {
+        if format == ZarrFormat::Two {
+            let (metadata, attributes) = array.in_format_2()?;
+            self.by_key.insert(join(path, ".zarray"), metadata);
+            self.by_key.insert(join(path, ".zattrs"), attributes);
+        } else {
+            self.nodes.insert(path.into(), array.in_format_3(NotFinite::Bare)?);
+            self.by_key.insert(join(path, "zarr.json"), array.in_format_3(NotFinite::Quoted)?);
         }
-        Some(())
+        Ok(())
     }
 
     pub(super) fn add_group(
@@ -76,10 +86,13 @@ impl<'a> Documents<'a> {
         }
     }
 
-    /// Adds the root, with the consolidated metadata.
-    pub(super) fn finish(mut self, attributes: Fields) -> BTreeMap<String, String> {
-        let (root, table) = (group(&attributes), consolidated(&self.nodes));
-        self.add_group("", attributes, None);
+    /// Adds the root, with each format's attributes and the consolidated metadata.
+    pub(super) fn finish(
+        mut self,
+        attributes: impl Fn(ZarrFormat) -> Fields,
+    ) -> BTreeMap<String, String> {
+        let (root, table) = (group(&attributes(ZarrFormat::Three)), consolidated(&self.nodes));
+        self.add_group("", attributes(ZarrFormat::Two), None);
         if self.formats.contains(&ZarrFormat::Two) {
             let all = object(self.by_key.iter().filter(|(key, _)| !key.ends_with("zarr.json")));
             let fields = [("zarr_consolidated_format", "1"), ("metadata", &all)];
@@ -103,20 +116,35 @@ fn consolidated(nodes: &Fields) -> (&'static str, String) {
 }
 
 impl Described<'_> {
-    /// Without `_FillValue`, which each format has in its own way, and what that masks.
-    fn attributes(&self, of: &DataType<'_>, style: NotFinite) -> Option<(Fields, Option<Element>)> {
-        let mut attributes = json::attributes(&self.spec.attrs, style)?;
-        let masked = attributes.shift_remove(FILL_VALUE).and_then(|_| {
-            let given = serde_json::from_str(json::stored(&self.spec.attrs)?[FILL_VALUE].get());
-            Element::masked_by(&given.ok()?, of.dtype, attributes.contains_key("_Unsigned"))
-        });
+    /// Without `_FillValue`, which each format has in its own way, and the value that it must give.
+    fn attributes(
+        &self,
+        of: &DataType<'_>,
+        style: NotFinite,
+    ) -> Result<(Fields, Option<Element>), Why> {
+        let mut attributes = json::attributes(&self.spec.attrs, style).ok_or(NOT_JSON)?;
+        let Marks { fill, others } = Marks::of(&self.stored()?, of.dtype)?;
+        attributes.shift_remove(FILL_VALUE);
+        let plain = |it: &Element| it.as_attribute(of.dtype, style);
+        match others.as_deref() {
+            None => None,
+            Some([]) => attributes.shift_remove(MISSING_VALUE),
+            Some([one]) => attributes.insert(MISSING_VALUE.into(), plain(one)),
+            Some(several) => {
+                attributes.insert(MISSING_VALUE.into(), list(several.iter().map(plain)))
+            }
+        };
         attributes.extend(of.is_raw.then(|| (REAL_TYPE.into(), text(&self.spec.dtype))));
         attributes.extend(self.real_name.map(|it| (REAL_NAME.into(), text(it))));
-        Some((attributes, masked))
+        Ok((attributes, fill))
+    }
+
+    fn stored(&self) -> Result<Stored<'_>, Why> {
+        json::stored(&self.spec.attrs).ok_or(NOT_JSON)
     }
 
     /// `.zarray` and `.zattrs`. xarray masks this format's `fill_value`.
-    fn in_format_2(&self) -> Option<(String, String)> {
+    fn in_format_2(&self) -> Result<(String, String), Why> {
         let data_type = DataType::of(self.spec, ZarrFormat::Two);
         let (mut attributes, masked) = self.attributes(&data_type, NotFinite::Bare)?;
         attributes.insert("_ARRAY_DIMENSIONS".into(), json!(self.dims).to_string());
@@ -131,19 +159,24 @@ impl Described<'_> {
             "dimension_separator": ".",
         });
         let fill = masked.map_or("null".into(), |it| it.as_fill());
-        Some((extended(&metadata, [("fill_value", fill)]), object(attributes)))
+        Ok((extended(&metadata, [("fill_value", fill)]), object(attributes)))
     }
 
-    fn in_format_3(&self, style: NotFinite) -> Option<String> {
+    fn in_format_3(&self, style: NotFinite) -> Result<String, Why> {
         let data_type = DataType::of(self.spec, ZarrFormat::Three);
-        let (dtype, mut unwritten) = (data_type.dtype, vec![0; self.spec.item_bytes as usize]);
-        let (mut attributes, masked) = self.attributes(&data_type, style)?;
-        if let Some(masked) = masked {
-            let as_text = || ("missing_value", masked.as_attribute(dtype, style));
-            let (name, value) = masked.as_xarray_fill().map_or_else(as_text, |it| (FILL_VALUE, it));
-            attributes.entry(name.into()).or_insert(value);
+        let dtype = data_type.dtype;
+        let (mut attributes, mut masked) = self.attributes(&data_type, style)?;
+        if let Some(Element::Integer(fill)) = &mut masked
+            && swaps_sign(&self.stored()?, dtype)
+        {
+            // xarray casts it to the signed type, which a Python integer must fit.
+            let spare_bits = 128 - 8 * dtype.bytes;
+            *fill = *fill << spare_bits >> spare_bits;
         }
-        self.spec.fill.paint(self.spec.item_bytes, 0, &mut unwritten);
+        if let Some(masked) = masked {
+            let why = "format 3 cannot mask byte strings; open the store with zarr_format=2";
+            attributes.insert(FILL_VALUE.into(), masked.as_xarray_fill().ok_or(why)?);
+        }
         let endian = if dtype.is_big_endian { "big" } else { "little" };
         let metadata = json!({
             "zarr_format": 3,
@@ -155,8 +188,8 @@ impl Described<'_> {
             "codecs": [{"name": "bytes", "configuration": {"endian": endian}}],
             "dimension_names": self.dims,
         });
-        let fill = Element::of(dtype, &unwritten)?.as_fill();
-        Some(extended(&metadata, [("fill_value", fill), ("attributes", object(attributes))]))
+        let fill = Element::of(dtype, self.unwritten).ok_or("Zarr lacks its type")?.as_fill();
+        Ok(extended(&metadata, [("fill_value", fill), ("attributes", object(attributes))]))
     }
 }
 

@@ -9,6 +9,7 @@ use crate::classic::fill_element;
 use crate::dtype::Dtype;
 use crate::tagged::Tagged;
 
+#[derive(Clone, PartialEq)]
 pub(super) enum Element {
     Boolean(bool),
     /// Dates and durations too.
@@ -38,7 +39,38 @@ impl Element {
         })
     }
 
-    /// The value that the attribute `_FillValue` masks. None if no element could equal it.
+    /// The values of an attribute, as `numpy.ravel` gives them.
+    pub(super) fn all_in(given: &Value) -> Vec<Self> {
+        let one = match (Tagged::of(given), given) {
+            (Some(Tagged::Array { dtype, data, .. }), _) => {
+                let items = data.chunks_exact(dtype.bytes.max(1) as usize);
+                return items.filter_map(|it| Self::of(dtype, it)).collect();
+            }
+            (Some(Tagged::Float(it)), _) => Some(Self::Float(it)),
+            (Some(Tagged::Bytes(it)), _) => Self::of(
+                Dtype { kind: 'S', bytes: it.len() as u64, is_big_endian: false, unit: "" },
+                &it,
+            ),
+            (_, Value::Array(items)) => return items.iter().flat_map(Self::all_in).collect(),
+            (_, Value::Number(it)) => {
+                it.as_i128().map(Self::Integer).or(it.as_f64().map(Self::Float))
+            }
+            (_, Value::String(it)) => Some(Self::Text(it.clone())),
+            (_, Value::Bool(it)) => Some(Self::Boolean(*it)),
+            _ => None,
+        };
+        one.into_iter().collect()
+    }
+
+    pub(super) fn as_number(&self) -> Option<f64> {
+        match *self {
+            Self::Integer(it) => Some(it as f64),
+            Self::Float(it) => Some(it),
+            _ => None,
+        }
+    }
+
+    /// The number that the attribute `_FillValue` masks. None if it is not one that an element could equal.
     pub(super) fn masked_by(given: &Value, dtype: Dtype<'_>, has_other_sign: bool) -> Option<Self> {
         let number = |given: &Value, kind, bytes| {
             let dtype = Dtype { kind, bytes, is_big_endian: true, unit: "" };
@@ -53,10 +85,8 @@ impl Element {
             Some(Tagged::Array { dtype, data, .. }) if data.len() as u64 == dtype.bytes => {
                 Self::of(dtype, &data)
             }
-            Some(Tagged::Bytes(bytes)) => Some(Self::Bytes(bytes)),
-            _ => given.as_str().map(|it| Self::Text(it.into())),
+            _ => None,
         };
-        let fits = |bytes: usize| bytes as u64 <= dtype.bytes;
         match (dtype.kind, as_given) {
             // The attribute may be a half, which netCDF lacks.
             ('f', Some(Self::Float(it))) if it.is_finite() => {
@@ -66,9 +96,6 @@ impl Element {
             ('i' | 'u', _) => number(given, dtype.kind, dtype.bytes),
             ('c', Some(complex @ Self::Complex(..))) => Some(complex),
             ('c', _) => Some(Self::Complex(float(given, dtype.bytes / 2)?, 0.0)),
-            ('S', Some(Self::Bytes(it))) if fits(it.len()) => Some(Self::Bytes(it)),
-            ('S', Some(Self::Text(it))) if fits(it.len()) => Some(Self::Bytes(it.into())),
-            ('U', Some(Self::Text(it))) if fits(4 * it.chars().count()) => Some(Self::Text(it)),
             _ => None,
         }
     }

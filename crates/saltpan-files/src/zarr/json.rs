@@ -51,12 +51,19 @@ pub(super) fn object<K: AsRef<str>, V: AsRef<str>>(
     format!("{{{}}}", Vec::from_iter(fields.into_iter().map(field)).join(","))
 }
 
+/// Attributes as the catalog has them.
+pub(super) type Stored<'a> = IndexMap<String, &'a RawValue>;
+
 /// None if the catalog's text is no JSON object.
-pub(super) fn stored(attrs: &str) -> Option<IndexMap<String, &RawValue>> {
+pub(super) fn stored(attrs: &str) -> Option<Stored<'_>> {
     serde_json::from_str(if attrs.is_empty() { "{}" } else { attrs }).ok()
 }
 
-/// Likewise, with no tagged objects.
+pub(super) fn value(attrs: &Stored<'_>, name: &str) -> Option<Value> {
+    serde_json::from_str(attrs.get(name)?.get()).ok()
+}
+
+/// Like [`stored`], with no tagged objects.
 pub(super) fn attributes(attrs: &str, style: NotFinite) -> Option<Fields> {
     let values = stored(attrs)?;
     let convert = |raw: &str| match raw.contains(TAG).then(|| serde_json::from_str(raw)) {

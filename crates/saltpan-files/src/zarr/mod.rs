@@ -8,7 +8,9 @@ mod documents;
 mod element;
 mod grid;
 mod json;
+mod marks;
 mod tree;
+mod unpacking;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap};
@@ -18,16 +20,20 @@ use saltpan_client::{
     ArrayId, ArrayInfo, Error, ErrorKind, Index, Listing, PinnedTree, Pool, Reach, Result, Version,
 };
 
-use self::documents::{Described, Documents};
+use self::documents::{Described, Documents, Why};
 use self::grid::Grid;
 use self::json::{Fields, NotFinite};
 use self::tree::{Folder, folders};
+use self::unpacking::{UNPACKED_BYTES, Unpacker};
 use crate::axes::Axes;
 use crate::axes::last_part;
 use crate::classic::LEFT_OUT;
 use crate::members::Lengths;
 use crate::paths::parent;
 use crate::shared_pin::SharedPin;
+
+/// How much of a packed array is read at a time, into memory beside the chunk's.
+const PACKED_PIECE_BYTES: usize = 2 << 20;
 
 /// A version of Zarr's specification.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +71,7 @@ pub enum ZarrEntry {
 pub struct ZarrChunk {
     array: ArrayId,
     index: Index,
+    unpacker: Option<Arc<Unpacker>>,
     value_bytes: usize,
     /// Its size, with the padding at an array's edge.
     pub bytes: usize,
@@ -83,10 +90,17 @@ pub struct ZarrStore {
 struct Contents {
     formats: Vec<ZarrFormat>,
     documents: BTreeMap<String, Arc<[u8]>>,
-    arrays: HashMap<String, (ArrayId, Grid)>,
+    arrays: HashMap<String, Served>,
     children: HashMap<String, Vec<String>>,
-    left_out: Vec<String>,
+    /// Each with the format that lacks it, unless all do.
+    left_out: Vec<(String, Option<ZarrFormat>)>,
     renamed: Vec<String>,
+}
+
+struct Served {
+    array: ArrayId,
+    grid: Grid,
+    unpacker: Option<Arc<Unpacker>>,
 }
 
 impl ZarrStore {
@@ -142,7 +156,7 @@ impl ZarrStore {
 
     /// A sentence on each array or group that is not served as the pool has it.
     pub fn notes(&self) -> impl Iterator<Item = String> {
-        let left_out = self.contents.left_out.iter().map(|it| format!("left out: {it}"));
+        let left_out = self.contents.left_out.iter().map(|(it, _)| format!("left out: {it}"));
         left_out.chain(self.contents.renamed.iter().cloned())
     }
 
@@ -157,11 +171,11 @@ impl ZarrStore {
             return ZarrEntry::Absent;
         }
         let chunk = key.match_indices('/').find_map(|(slash, _)| {
-            let (array, grid) = arrays.get(&key[..slash])?;
+            let Served { array, grid, unpacker } = arrays.get(&key[..slash])?;
             let (index, bytes) =
                 formats.iter().find_map(|&it| grid.range(&key[slash + 1..], it))?;
             let (value_bytes, bytes) = (bytes as usize, grid.chunk_bytes() as usize);
-            Some(ZarrChunk { array: *array, index, value_bytes, bytes })
+            Some(ZarrChunk { array: *array, index, unpacker: unpacker.clone(), value_bytes, bytes })
         });
         chunk.map_or(ZarrEntry::Unknown, ZarrEntry::Chunk)
     }
@@ -173,7 +187,18 @@ impl ZarrStore {
         padding.fill(0);
         let pin = self.pin.get();
         let read = pin.read(vec![(chunk.array, chunk.index)]);
-        read.and_then(|txn| txn.read_into(0, 0, values)).map_err(|error| {
+        let read = read.and_then(|txn| {
+            let Some(unpacker) = chunk.unpacker else { return txn.read_into(0, 0, values) };
+            let (mut stored, item_bytes) = (Vec::new(), unpacker.stored_bytes());
+            let pieces = values.chunks_mut(PACKED_PIECE_BYTES / item_bytes * UNPACKED_BYTES);
+            for (nth, piece) in pieces.enumerate() {
+                stored.resize(piece.len() / UNPACKED_BYTES * item_bytes, 0);
+                txn.read_into(0, (nth * PACKED_PIECE_BYTES) as u64, &mut stored)?;
+                unpacker.unpack(&stored, piece);
+            }
+            Ok(())
+        });
+        read.map_err(|error| {
             match error.kind == ErrorKind::Unavailable && pin.has_lost(chunk.array) {
                 true => Error::not_found(
                     "the pool gave this version up while the server's node was away; ask `latest`",
@@ -190,14 +215,17 @@ fn why_withheld(array: &ArrayInfo) -> String {
 }
 
 impl Contents {
-    fn of(folders: &[Folder<'_>], left_out: Vec<String>, options: &ZarrOptions) -> Self {
+    fn of(folders: &[Folder<'_>], withheld: Vec<String>, options: &ZarrOptions) -> Self {
+        let left_out = withheld.into_iter().map(|it| (it, None)).collect();
         let mut contents = Self { formats: options.formats.clone(), left_out, ..Self::default() };
         let (mut documents, mut root) = (Documents::new(&options.formats), Fields::new());
         for Folder { path, group, arrays, .. } in folders {
             contents.children.insert(path.clone(), Vec::new());
             let stored = group.map_or("", |it| &it.attrs);
             let attributes = json::attributes(stored, NotFinite::Bare).unwrap_or_else(|| {
-                contents.left_out.push(format!("the attributes of /{path} (they are not JSON)"));
+                contents
+                    .left_out
+                    .push((format!("the attributes of /{path} (they are not JSON)"), None));
                 Fields::new()
             });
             match group.filter(|_| !path.is_empty()) {
@@ -209,21 +237,60 @@ impl Contents {
             }
             let mut axes = Axes::among(arrays.iter().map(|(_, it)| &it.spec));
             for (path, array) in arrays {
-                match describe(&mut documents, &mut axes, path, array, options.chunk_bytes) {
-                    Ok(grid) => {
-                        contents.arrays.insert(path.clone(), (array.id, grid));
-                        contents.add_child(path, &array.spec.name);
-                    }
-                    Err(why) => contents.left_out.push(format!("{path} ({why})")),
+                let dims = axes.of(&array.spec).into_iter().map(|(dim, _)| dim).collect();
+                if let Err(why) = contents.add_array(&mut documents, path, array, dims, options) {
+                    contents.left_out.push((format!("{path} ({why})"), None));
                 }
             }
         }
-        if !contents.left_out.is_empty() {
-            root.insert(LEFT_OUT.into(), json::text(&contents.left_out.join("; ")));
-        }
-        let documents = documents.finish(root).into_iter();
+        let root_in = |format| {
+            let lacked =
+                contents.left_out.iter().filter(|(_, by)| by.is_none_or(|it| it == format));
+            let lacked = Vec::from_iter(lacked.map(|(it, _)| it.as_str())).join("; ");
+            let note = (!lacked.is_empty()).then(|| (LEFT_OUT.into(), json::text(&lacked)));
+            root.clone().into_iter().chain(note).collect()
+        };
+        let documents = documents.finish(root_in).into_iter();
         contents.documents = documents.map(|(key, it)| (key, it.into_bytes().into())).collect();
         contents
+    }
+
+    /// It fails if no format can have the array.
+    fn add_array(
+        &mut self,
+        documents: &mut Documents<'_>,
+        path: &str,
+        ArrayInfo { id, spec: stored, .. }: &ArrayInfo,
+        dims: Vec<String>,
+        options: &ZarrOptions,
+    ) -> Result<(), Why> {
+        if stored.item_bytes > options.chunk_bytes {
+            return Err("one element is larger than a chunk");
+        }
+        let mut unwritten = vec![0; stored.item_bytes as usize];
+        stored.fill.paint(stored.item_bytes, 0, &mut unwritten);
+        let unpacker = Unpacker::of(stored)?;
+        let unpacked = unpacker.as_ref().map(|unpacker| {
+            let element = std::mem::replace(&mut unwritten, vec![0; UNPACKED_BYTES]);
+            unpacker.unpack(&element, &mut unwritten);
+            unpacker.describe(stored)
+        });
+        let spec = unpacked.as_ref().unwrap_or(stored);
+        let grid = Grid::new(&spec.shape, spec.item_bytes, options.chunk_bytes);
+        let real_name = real_name(path, &spec.name);
+        let described = Described { spec, dims, grid: &grid, unwritten: &unwritten, real_name };
+        let add = |&format| Some((documents.add_array(path, &described, format).err()?, format));
+        match Vec::from_iter(options.formats.iter().filter_map(add))[..] {
+            [] => {}
+            [(why, format)] if options.formats.len() > 1 => {
+                self.left_out.push((format!("{path} ({why})"), Some(format)));
+            }
+            [(why, _), ..] => return Err(why),
+        }
+        self.arrays
+            .insert(path.into(), Served { array: *id, grid, unpacker: unpacker.map(Arc::new) });
+        self.add_child(path, &spec.name);
+        Ok(())
     }
 
     fn add_child(&mut self, path: &str, name: &str) {
@@ -231,24 +298,6 @@ impl Contents {
         self.renamed
             .extend(real_name(path, name).map(|_| format!("{name:?} is served as {path:?}")));
     }
-}
-
-/// Adds an array's documents. The error says why the store cannot have it.
-fn describe(
-    documents: &mut Documents<'_>,
-    axes: &mut Axes,
-    path: &str,
-    ArrayInfo { spec, .. }: &ArrayInfo,
-    chunk_bytes: u64,
-) -> Result<Grid, &'static str> {
-    let dims = axes.of(spec).into_iter().map(|(dim, _)| dim).collect();
-    if spec.item_bytes > chunk_bytes {
-        return Err("one element is larger than a chunk");
-    }
-    let grid = Grid::new(&spec.shape, spec.item_bytes, chunk_bytes);
-    let described = Described { spec, dims, grid: &grid, real_name: real_name(path, &spec.name) };
-    documents.add_array(path, &described).ok_or("its attributes are not JSON")?;
-    Ok(grid)
 }
 
 /// The last part of a name in the pool, if the store's path ends otherwise.

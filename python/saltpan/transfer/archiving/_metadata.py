@@ -11,7 +11,7 @@ from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec
 from zarr.storage import MemoryStore
 
 from saltpan._dataset import Dataset, Variable
-from saltpan.transfer.export._zarr import _encode_fill, _plain, make_groups
+from saltpan.transfer.export._zarr import _plain, encode_fill, fill_of, make_groups
 
 _DTYPE_KEY = "saltpan_dtype"
 """The attribute of an array of raw bytes that says what they are."""
@@ -42,9 +42,13 @@ def describe(dataset: Dataset, chunk_shapes: Sequence[Sequence[int]]) -> list[tu
 
 def _create(root: Any, variable: Variable, dims: tuple[str, ...], chunks: tuple[int, ...]) -> None:
     attrs, dtype = dict(variable.attrs), variable.dtype
+    missing, _ = fill_of(variable), attrs.pop("_FillValue", None)
     # xarray cannot open a store in which any other type has one.
-    if (missing := attrs.pop("_FillValue", None)) is not None and dtype.kind in "iufc":
-        attrs["_FillValue"] = _encode_fill(missing, dtype)
+    if missing is not None and dtype.kind in "iufc":
+        attrs["_FillValue"] = encode_fill(missing, variable)
+    elif isinstance(missing, str):
+        others = np.ravel(attrs.get("missing_value", [])).tolist()
+        attrs["missing_value"] = [*others, missing] if others else missing
     fill = variable.data._fill.ljust(dtype.itemsize, b"\0")
     if not _is_known(dtype):
         attrs[_DTYPE_KEY], dtype = str(dtype), np.dtype(f"V{dtype.itemsize}")

@@ -136,12 +136,37 @@ def _types(attrs: dict[str, Any]) -> dict[str, str]:
     return {key: dtype.str for key, dtype in dtypes.items() if dtype and dtype.kind in "iuf"}
 
 
-def _encode_fill(value: Any, dtype: np.dtype[Any]) -> Any:
+def fill_of(variable: Variable) -> Any:
+    """Its `_FillValue`, or else a `missing_value` that JSON cannot hold, and so cannot mask."""
+    attrs, kind = variable.attrs, variable.dtype.kind
+    if (fill := attrs.get("_FillValue")) is not None or kind not in "Sc":
+        return fill
+    return next(iter(_marks_beyond_json(variable)), None)
+
+
+def _marks_beyond_json(variable: Variable) -> list[Any]:
+    """The byte strings or complex numbers that `missing_value` masks."""
+    marks, dtype = np.ravel(variable.attrs.get("missing_value", [])), variable.dtype
+    if dtype.kind not in "Sc" or marks.dtype.kind != dtype.kind:
+        return []
+    return [it for it in marks if dtype.kind == "c" or len(it) <= dtype.itemsize]
+
+
+def encode_fill(value: Any, variable: Variable) -> Any:
+    """The attribute `_FillValue`, as xarray reads it in format 3."""
+    dtype = variable.dtype
     if dtype.kind == "c":
-        return [_encode_fill(part, np.dtype(float)) for part in (value.real, value.imag)]
+        return [_encode_float(value.real), _encode_float(value.imag)]
     if dtype.kind == "f":
-        return base64.b64encode(struct.pack("<d", value)).decode()
+        return _encode_float(value)
+    if (dtype.kind, str(variable.attrs.get("_Unsigned"))) in (("i", "true"), ("u", "false")):
+        # xarray casts it to the signed type, which a Python integer must fit.
+        return np.asarray(value).astype(f"i{dtype.itemsize}")
     return value
+
+
+def _encode_float(value: Any) -> str:
+    return base64.b64encode(struct.pack("<d", value)).decode()
 
 
 def _format_for(dataset: Dataset) -> Any:
@@ -150,9 +175,7 @@ def _format_for(dataset: Dataset) -> Any:
     xarray cannot open a store of format 3 in which text of a fixed width has a `_FillValue`.
     """
     texts = (v for v in dataset.variables if v.dtype.kind in "SU")
-    if any(
-        v.attrs.get("_FillValue") is not None and not v.storage.get("variable_width") for v in texts
-    ):
+    if any(fill_of(v) is not None and not v.storage.get("variable_width") for v in texts):
         return 2
     return dataset.variables[0].storage.get("zarr_format", 3) if dataset.variables else 3
 
@@ -164,13 +187,17 @@ def _create(root: Any, variable: Variable, dims: tuple[str, ...]) -> Any:
     if dtype.names:
         # Zarr would store big-endian fields as they are, and read them back as little-endian.
         dtype = dtype.newbyteorder("<")
-    missing = attrs.pop("_FillValue", None)
+    missing, _ = fill_of(variable), attrs.pop("_FillValue", None)
+    if any(it != missing for it in _marks_beyond_json(variable)):
+        raise ValueError(
+            f"Zarr can mask only one missing value of the type of {variable.path!r}; export to *.nc"
+        )
     if root.metadata.zarr_format == 2:
         attrs[_DIMENSIONS_KEY] = dims
         options = {"fill_value": missing}
     else:
         if missing is not None:
-            attrs["_FillValue"] = _encode_fill(missing, dtype)
+            attrs["_FillValue"] = encode_fill(missing, variable)
         options = {"fill_value": storage.get("fill_value", missing), "dimension_names": dims}
         options["shards"] = tuple(storage.get("shards", ())) or None
     # With no fill value a missing chunk is undefined. And Zarr compares some types loosely.
