@@ -381,6 +381,7 @@ def test_an_archive_that_other_nodes_do_not_see_or_that_is_not_private_gets_noth
     config.write_text(config.read_text().replace(str(shared), str(local)))
     stand_ins.up()
     array, values = saved(pool := stand_ins.connect(2))
+    (local / f".saltpan-{pool.id}").mkdir(0o700)
     with pytest.raises(saltpan.Unavailable, match="every node sees the same storage"):
         archive(pool, "a", to="a")
     next(local.iterdir()).chmod(0o755)

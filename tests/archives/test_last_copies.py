@@ -1,7 +1,10 @@
 """A file or a store may be the only copy. No command may lose it, or pass it when it is bad."""
 
+import contextlib
 import os
+import re
 import shutil
+import subprocess
 import tempfile
 from pathlib import Path
 
@@ -9,11 +12,13 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import saltpan
 from archives.sources import DIMS, assert_in_place, field
 from saltpan.transfer import archive, export_dataset, import_files, stage
 from saltpan.transfer.archiving import _metadata
+from saltpan.transfer.export import _sources
 from standins import running, wait_until
 from support import as_user
 
@@ -38,24 +43,81 @@ def cold():
         yield path
 
 
+def _archive_on_few_voters(stand_ins, name):
+    """Gives the store, and the holders of its table. The directory must outlast them."""
+    for _ in range(20):
+        stand_ins.wait_for_health()
+        voters = {it["id"] for it in stand_ins.status()["nodes"] if it["voter"]}
+        sender, before = min({*range(8)} - voters), stand_ins.counters("shards_received_bytes")
+        url = archive(stand_ins.connect(sender), name, to="cold").url
+        received = np.subtract(stand_ins.counters("shards_received_bytes"), before)
+        if len(voters & (holders := {sender, *np.flatnonzero(received).tolist()})) <= 2:
+            break
+    return Path(url), holders
+
+
+def _assert_kept(stand_ins, store, values):
+    """Nothing maps the store, so the pool either deletes it or says that it keeps it."""
+    wait_until(lambda: not store.exists() or stand_ins.total("unmapped_stores"), "a verdict", 120)
+    np.testing.assert_array_equal(zarr.open_group(store, mode="r")["a"][:], values)
+    assert "may be the only copy" in stand_ins.command("status", check=False).stdout
+
+
 def test_ark1_tables_that_are_lost_are_healed_from_their_stores(cold):
     values = np.arange(10_000, dtype="i4")
     with running(8, "--archive", f"cold=file://{cold}") as stand_ins:
         stand_ins.connect().create("a", values.shape, "i4")[:] = values
-        for _ in range(20):
-            stand_ins.wait_for_health()
-            voters = {it["id"] for it in stand_ins.status()["nodes"] if it["voter"]}
-            sender, before = min({*range(8)} - voters), stand_ins.counters("shards_received_bytes")
-            archive(stand_ins.connect(sender), "a", to="cold")
-            received = np.subtract(stand_ins.counters("shards_received_bytes"), before)
-            # The directory must outlast the table's holders.
-            if len(voters & (holders := {sender, *np.flatnonzero(received).tolist()})) <= 2:
-                break
+        store, holders = _archive_on_few_voters(stand_ins, "a")
         stand_ins.kill(*holders, wipe=True)
         stand_ins.up()
         wait_until(lambda: stand_ins.total("tables_healed"), "the table to be healed", 120)
         stand_ins.wait_for_health()
         assert_in_place(stand_ins.connect().open("a"), values)
+        stand_ins.connect().delete("a")
+        wait_until(lambda: not store.parent.exists(), "the healed array's store to go", 120)
+
+
+def test_ark9_a_store_outlasts_an_array_that_is_deleted_while_its_table_is_lost(cold):
+    values = np.arange(10_000, dtype="i4")
+    with running(8, "--archive", f"cold=file://{cold}") as stand_ins:
+        stand_ins.connect().create("a", values.shape, "i4")[:] = values
+        store, holders = _archive_on_few_voters(stand_ins, "a")
+        (store.parent / "tables").rename(store.parent / "out of reach")
+        stand_ins.kill(*holders, wipe=True)
+        stand_ins.up()
+        with pytest.raises(saltpan.RangeLost):
+            stand_ins.connect().open("a")[:]
+        stand_ins.connect().delete("a")
+        _assert_kept(stand_ins, store, values)
+
+
+def test_ark10_a_store_outlasts_a_rebuild_from_a_log_that_lacks_it(cold, tmp_path):
+    values = np.arange(10_000, dtype="i4")
+    with running(3, "--archive", f"cold=file://{cold}", "--set", "rebuild_hold_s=1") as stand_ins:
+        for name in "ab":
+            stand_ins.connect().create(name, values.shape, "i4")[:] = values
+        known = Path(archive(stand_ins.connect(), "b", to="cold").url)
+        # A rebuild doubts the end of a log, so the first archiving must lie well before that.
+        stand_ins.command("down")
+        stand_ins.up()
+        stand_ins.connect().create("c", 1, "i4")[:] = 1
+        stand_ins.command("down")
+        logs = [stand_ins.dir / f"node-{node}" / "directory" for node in range(3)]
+        shutil.copytree(logs[0], tmp_path / "old")
+        stand_ins.up()
+        store = Path(archive(stand_ins.connect(), "a", to="cold").url)
+        stand_ins.command("down")
+        for log in logs:
+            shutil.rmtree(log)
+        shutil.copytree(tmp_path / "old", logs[0])
+        stand_ins.command("rebuild-directory", "--yes")
+        stand_ins.up()
+        stand_ins.command("doubts", "accept", "--everyone")
+        stand_ins.command("doubts", "keep", "--all", check=False)
+        _assert_kept(stand_ins, store, values)
+        stand_ins.connect().delete("b")
+        wait_until(lambda: not known.parent.exists(), "the store that the log has to go", 120)
+        assert store.exists()
 
 
 @pytest.mark.parametrize("is_cached", [False, True])
@@ -150,13 +212,58 @@ def test_ark4_an_export_does_not_replace_what_its_dataset_rests_on(pool, folder,
         xr.testing.assert_equal(exported, run)
 
 
+@pytest.mark.parametrize("keeper", ["dataset", "clone", "snapshot", "store"])
+def test_ark12_an_export_replaces_nothing_that_the_pool_rests_on(pool, folder, monkeypatch, keeper):
+    path = write(run := run_of(6), folder / "a.zarr")
+    import_files(pool, [path], "other")
+    import_files(pool, [path], "d", in_place=True)
+    kept, message = pool.open("d/temp"), "'d/.*' is read in place"
+    if keeper == "clone":
+        pool.clone("d", "copy")
+        pool.delete("d", recursive=True)
+        kept, message = pool.open("copy/temp"), "'copy/.*' is read in place"
+    elif keeper == "snapshot":
+        kept, message = pool.create_snapshot("s", "d")["d/temp"], "a snapshot or a reader keeps"
+        stage(pool, "d", keep=True)
+        monkeypatch.setattr(_sources, "_COLLECTED_WITHIN_S", 0.5, raising=False)
+    elif keeper == "store":
+        path = Path(archive(pool, "d", to="files").url)
+    with pytest.raises(FileExistsError, match=message):
+        export_dataset(pool, "other", path, variables=["depth"], overwrite=True)
+    np.testing.assert_array_equal(kept[:], run.temp)
+
+
+def test_ark12_an_export_guards_an_array_that_its_user_may_not_read(
+    stand_ins, pool, folder, second_user
+):
+    folder.chmod(0o777)
+    import_files(pool, [path := write(run_of(6), folder / "a.nc")], "d", in_place=True)
+    stand_ins.command("chmod", "-R", "600", "d")
+    with as_user(second_user):
+        (own := stand_ins.connect()).create("own", 4, "f4")[:] = 1
+        with pytest.raises(FileExistsError, match="is read in place"):
+            export_dataset(own, "own", path, format="classic", overwrite=True)
+
+
+def test_ark11_a_node_that_has_only_seen_the_mount_point_archives_nothing(cold):
+    with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
+        stand_ins.connect().create("a", 1000, "f4")[:] = 1
+        stand_ins.kill(2, wipe=True)
+        cold.rename(cold.with_name("mounted"))
+        cold.mkdir()
+        stand_ins.up("--archive", f"cold=file://{cold}")
+        with pytest.raises(saltpan.Unavailable, match="is it mounted") as raised:
+            archive(pool := stand_ins.connect(2), "a", to="cold")
+        assert ([*cold.iterdir()], pool.open("a").external_bytes) == ([], 0)
+        subprocess.run(re.findall("`(mkdir .*?)`", str(raised.value))[0].split(), check=True)
+        assert archive(pool, "a", to="cold").archived_bytes == 4000
+
+
 def test_ark5_nothing_is_archived_under_an_empty_mount_point(cold):
     with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
         for name in "ab":
             stand_ins.connect().create(name, 1000, "f4")[:] = 1
         archive(stand_ins.connect(), "a", to="cold")
-        notes = [stand_ins.dir / f"node-{node}/archive-cold" for node in range(3)]
-        wait_until(lambda: all(it.exists() for it in notes), "each node to see the archive")
         mounted = cold.rename(cold.with_name("mounted"))
         cold.mkdir()
         stand_ins.stop(2)
@@ -198,12 +305,12 @@ def test_a_success_means_that_no_old_file_is_needed(pool, folder, monkeypatch, i
     np.testing.assert_array_equal(pool.open("d/temp")[:], values)
 
 
-@pytest.mark.open_bug("ARK8", raises=saltpan.Unavailable)
 def test_ark8_a_user_cannot_block_archiving_by_taking_the_private_name(cold, second_user):
+    cold.parent.chmod(0o755), cold.chmod(0o1777)
     with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
         (pool := stand_ins.connect()).create("a", 1000, "f4")[:] = 1
-        (taken := cold / f".saltpan-{pool.id}").mkdir()
-        os.chown(taken, second_user, second_user)
+        with as_user(second_user), contextlib.suppress(FileExistsError):
+            (cold / f".saltpan-{pool.id}").mkdir()
         assert archive(pool, "a", to="cold").archived_bytes == 4000
 
 

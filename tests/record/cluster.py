@@ -93,7 +93,10 @@ class Cluster:
         spoiler = Path(__file__).parents[1] / "history" / "spoiler.c"
         shell(f"cc -O2 -shared -fPIC {spoiler} -o {dir}/spoiler.so -ldl")
         init = [self.command, "init", "--config", dir / "conf/node-0.toml"]
-        subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
+        said = subprocess.run(init, check=True, stdout=subprocess.PIPE, text=True).stdout
+        pool = said.partition("founded pool ")[2].partition(".")[0]
+        for name in ("cold", "flaky"):
+            Path(dir, name, f".saltpan-{pool}").mkdir(0o700)
 
     def drives(self, n: int) -> list[str]:
         """A wipe or an old disk replaces the first alone, which has the directory's replica."""

@@ -7,7 +7,7 @@ use std::fmt;
 use std::fs::{self, File};
 use std::ops::Range;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
@@ -15,7 +15,6 @@ use rustix::io::Errno;
 use saltpan_proto::external::{Fingerprint, SourceFault, SourceFile};
 use saltpan_proto::{Error, Result, User};
 
-use crate::identity::Identity;
 use crate::permission::{READ, SEARCH, allows};
 
 const FOLDER: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
@@ -23,7 +22,6 @@ const FOLDER: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEX
 pub(crate) struct Folder {
     name: String,
     root: PathBuf,
-    pub identity: Identity,
 }
 
 /// Why a file was not opened.
@@ -52,15 +50,8 @@ impl fmt::Display for Folder {
 }
 
 impl Folder {
-    /// The node notes which folder it is in its own folder `notes`.
-    pub fn new(name: String, root: PathBuf, notes: &Path) -> Self {
-        let identity = Identity::new(notes.join(format!("archive-{name}")), &root);
-        Self { name, root, identity }
-    }
-
-    /// Notes which folder it is, if the node has never seen it. After a failure, the first write does.
-    pub fn look(&self) {
-        let _ = fs::metadata(&self.root).and_then(|it| self.identity.recognises(it.ino()));
+    pub fn new(name: String, root: PathBuf) -> Self {
+        Self { name, root }
     }
 
     /// The path from here of each of these that is here. Those that have all of it give an empty one.
@@ -142,12 +133,7 @@ impl Folder {
         let root = root.map_err(|it| unavailable(&format!("its folder cannot be opened: {it}")))?;
         let is_same_root = || stat(&root, "").is_ok_and(|it| it.stx_ino == file.archive_inode);
         let is_archived = matches!(file.fingerprint, Fingerprint::Checksum { .. });
-        let read = read_under(&root, file, bytes);
-        if is_archived && read.is_ok() && !self.identity.is(file.archive_inode) {
-            // The node may first have seen the mount point. A write does not rely on this.
-            let _ = stat(&root, "").map(|it| self.identity.adopt(it.stx_ino));
-        }
-        read.map_err(|why| match why {
+        read_under(&root, file, bytes).map_err(|why| match why {
             Refusal::Changed if is_archived => SourceFault::altered(&path),
             Refusal::System(Errno::NOENT) if is_archived && is_same_root() => SourceFault::Lost(
                 format!("{path:?}, which the pool archived, is gone; restore it from a backup of the archive"),

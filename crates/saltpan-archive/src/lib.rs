@@ -1,7 +1,6 @@
 //! Reading chunks of netCDF and Zarr files where they lie, outside the pool.
 //!
 //! - `folder`: reaching a file under an archive's folder without following a link.
-//! - `identity`: telling that folder from an empty mount point.
 //! - `permission`: whether a user may read it.
 //! - `stores`: writing and deleting the pool's own stores in such a folder.
 //! - `bucket`: all that for a prefix on S3.
@@ -13,7 +12,6 @@
 pub mod bucket;
 pub mod codecs;
 mod folder;
-mod identity;
 mod permission;
 mod stores;
 
@@ -36,6 +34,7 @@ use tokio::time::timeout;
 
 use self::bucket::Bucket;
 use self::folder::Folder;
+pub use self::stores::initialise;
 
 /// How many threads may wait for one archive. One that hangs holds no more than these.
 const CALLS_AT_ONCE: usize = 32;
@@ -67,16 +66,14 @@ struct Archive {
 }
 
 impl Archives {
-    /// Each has its name. It waits for none, so a node starts although one is down. The node keeps a small
-    /// file for each in its own folder `notes`.
-    pub fn new(places: impl IntoIterator<Item = (String, Place)>, notes: &Path) -> Self {
+    /// Each has its name. It waits for none, so a node starts although one is down.
+    pub fn new(places: impl IntoIterator<Item = (String, Place)>) -> Self {
         let (mut folders, mut buckets) = (BTreeMap::new(), BTreeMap::new());
         for (name, place) in places {
             match place {
                 Place::Folder(root) => {
-                    let folder = Arc::new(Folder::new(name.clone(), root, notes));
-                    let (seen, calls) = (folder.clone(), Semaphore::new(CALLS_AT_ONCE));
-                    std::thread::spawn(move || seen.look());
+                    let folder = Arc::new(Folder::new(name.clone(), root));
+                    let calls = Semaphore::new(CALLS_AT_ONCE);
                     folders.insert(name, Archive { folder, calls: calls.into() });
                 }
                 Place::Bucket(bucket) => drop(buckets.insert(name, bucket)),
@@ -277,7 +274,7 @@ impl saltpan_runtime::Archives for Archives {
         }
         let extra_s = SYNC_WITHIN_S + bytes.len() as u64 / LEAST_BYTES_PER_S;
         self.in_folder((archive, path), extra_s, move |it, path| {
-            stores::put(it.root(), &it.identity, path, &bytes)
+            stores::put(it.root(), path, &bytes)
         })
         .await
     }

@@ -2,6 +2,9 @@
 //!
 //! They lie in one private folder at the archive's top. Users may be able to write beside it, so it is
 //! used only if it is the node's own and closed to all others, and no link is followed.
+//!
+//! Only an operator makes that folder, and never a node. So it also tells the archive from an empty mount
+//! point, under which stores would be hidden once the archive is back.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
@@ -10,15 +13,22 @@ use std::path::Path;
 
 use rustix::fs::{Advice, AtFlags, Dir, Mode, OFlags};
 use rustix::io::Errno;
-
-use crate::identity::Identity;
+use saltpan_proto::PoolId;
+use saltpan_proto::external::private_folder;
 
 const FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
+/// Lets a pool whose nodes run as the caller archive to the folder `root`. It is for an operator's command.
+pub fn initialise(root: &Path, pool: PoolId) -> io::Result<()> {
+    let (top, name) = (rustix::fs::open(root, FOLDER, Mode::empty())?, private_folder(pool));
+    make_folder(&top, &name)?;
+    descend(root, &name, true).map(drop)
+}
+
 /// Writes a new file, and syncs it and every folder above it.
-pub(crate) fn put(root: &Path, identity: &Identity, path: &str, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn put(root: &Path, path: &str, bytes: &[u8]) -> io::Result<()> {
     let (parent, name) = split(path)?;
-    let folder = descend(root, parent, Some(identity))?;
+    let folder = descend(root, parent, true)?;
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     let mut file = File::from(rustix::fs::openat(&folder, name, flags, Mode::RUSR)?);
     file.write_all(bytes)?;
@@ -28,13 +38,17 @@ pub(crate) fn put(root: &Path, identity: &Identity, path: &str, bytes: &[u8]) ->
     Ok(rustix::fs::fsync(&folder)?)
 }
 
+/// An archive that is only read has no private folder, and so no stores. Below that, a missing one is an error.
 pub(crate) fn list(root: &Path, folder: &str) -> io::Result<Vec<String>> {
-    unless_gone(descend(root, folder, None).and_then(|folder| names_in(&folder)))
+    if !folder.contains('/') && !root.join(folder).try_exists()? {
+        return Ok(Vec::new());
+    }
+    unless_gone(descend(root, folder, false).and_then(|folder| names_in(&folder)))
 }
 
 pub(crate) fn delete(root: &Path, folder: &str) -> io::Result<()> {
     let (parent, name) = split(folder)?;
-    unless_gone(descend(root, parent, None).and_then(|parent| remove(&parent, name)))
+    unless_gone(descend(root, parent, false).and_then(|parent| remove(&parent, name)))
 }
 
 fn remove(parent: &OwnedFd, name: &str) -> io::Result<()> {
@@ -57,29 +71,24 @@ fn names_in(folder: &OwnedFd) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
-/// Opens a folder whose path starts with the private one. With the archive's `identity` it makes those that
-/// are missing, and syncs each one's parent, since another thread may have made it and not synced that yet.
-fn descend(root: &Path, path: &str, identity: Option<&Identity>) -> io::Result<OwnedFd> {
-    let makes = identity.is_some();
+/// Opens a folder whose path starts with the private one. If it `makes` those below that which are missing,
+/// it syncs each one's parent, since another thread may have made it and not synced that yet.
+fn descend(root: &Path, path: &str, makes: bool) -> io::Result<OwnedFd> {
     // An archive that is only read need not let the nodes list it.
     let flags = if makes { FOLDER } else { FOLDER | OFlags::PATH };
-    let mut folder = rustix::fs::open(root, flags, Mode::empty())?;
+    let mut folder = rustix::fs::open(root, flags, Mode::empty()).map_err(|errno| match errno {
+        Errno::NOENT => io::Error::other("the archive's folder is not there; is it mounted?"),
+        errno => errno.into(),
+    })?;
     for (depth, name) in path.split('/').enumerate() {
         let open = || rustix::fs::openat(&folder, name, FOLDER | OFlags::NOFOLLOW, Mode::empty());
-        let opened = plain(name).map(|_| open())?;
-        if let (0, Some(identity), Err(Errno::NOENT)) = (depth, identity, &opened) {
-            check_mounted(&folder, identity, name)?;
-        }
-        let next = match opened {
-            Err(Errno::NOENT) if makes => match rustix::fs::mkdirat(&folder, name, Mode::RWXU) {
-                Ok(()) | Err(Errno::EXIST) => open()?,
-                Err(errno) => return Err(errno.into()),
-            },
+        let next = match plain(name).map(|_| open())? {
+            Err(Errno::NOENT) if depth == 0 => return Err(not_initialised(root, name)),
+            Err(Errno::NOENT) if makes => make_folder(&folder, name).and_then(|()| open())?,
             opened => opened?,
         };
         if depth == 0 {
             check_private(&next, name)?;
-            identity.map_or(Ok(()), |it| it.adopt(rustix::fs::fstat(&folder)?.st_ino))?;
         }
         if makes {
             rustix::fs::fsync(&folder)?;
@@ -89,15 +98,19 @@ fn descend(root: &Path, path: &str, identity: Option<&Identity>) -> io::Result<O
     Ok(folder)
 }
 
-/// What is written under an empty mount point is hidden once the archive is back.
-fn check_mounted(root: &OwnedFd, identity: &Identity, private: &str) -> io::Result<()> {
-    if identity.recognises(rustix::fs::fstat(root)?.st_ino)? {
-        return Ok(());
+fn make_folder(parent: &OwnedFd, name: &str) -> Result<(), Errno> {
+    match rustix::fs::mkdirat(parent, name, Mode::RWXU) {
+        Err(Errno::EXIST) => Ok(()),
+        made => made,
     }
-    Err(io::Error::other(format!(
-        "another folder is in the archive's place; is it mounted? If this one is to be the archive, \
-         the user who runs the nodes must run `mkdir -m 700 {private}` in it"
-    )))
+}
+
+fn not_initialised(root: &Path, private: &str) -> io::Error {
+    io::Error::other(format!(
+        "the archive has no folder for this pool's stores; is it mounted? If so, and it is new, the \
+         user who runs the nodes must run `mkdir -m 700 {}` once",
+        root.join(private).display()
+    ))
 }
 
 fn check_private(folder: &OwnedFd, name: &str) -> io::Result<()> {

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
+use saltpan_proto::external::{Dependent, MAX_PATHS_OF_CALL};
 use saltpan_proto::local::{Call, MAX_ACCESSES, Reply};
 use saltpan_proto::{Access, ArrayListing, Doubt, STAGING_PREFIX, SnapshotSummary, TreePage};
 
@@ -156,6 +157,24 @@ impl Pool {
         bytes: std::ops::Range<u64>,
     ) -> Result<bool> {
         unpack!(self.call(Call::Shared { arrays, bytes })?, Reply::Shared(it) => it)
+    }
+
+    /// One of all the arrays, clones, snapshots and readers in the pool that rest on these files or folders.
+    /// Each path is an URL, or is absolute and has no link.
+    #[doc(hidden)]
+    pub fn find_dependent(&self, paths: &[String]) -> Result<Option<Dependent>> {
+        for paths in paths.chunks(MAX_PATHS_OF_CALL) {
+            let mut after = None;
+            loop {
+                let reply = self.call(Call::FindDependent { paths: paths.into(), after })?;
+                match unpack!(reply, Reply::Dependent { found, last } => (found, last))? {
+                    (Some(found), _) => return Ok(Some(found)),
+                    (None, None) => break,
+                    (None, last) => after = last,
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The named snapshots.

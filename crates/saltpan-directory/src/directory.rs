@@ -23,6 +23,7 @@ use crate::rules::protection::Protection;
 use crate::rules::shares::{Shares, Shortage, Unmet};
 use crate::rules::verdicts::Verdicts;
 use crate::series::SeriesTable;
+use crate::stores::Stores;
 use crate::usage::Cost;
 
 /// Everything that the pool agrees on. Its serde form is the snapshot.
@@ -53,6 +54,8 @@ pub struct Directory {
     /// The `after_term` of the last [`Maintenance::ForceRecovery`].
     #[serde(default)]
     pub(crate) forced_after_term: u64,
+    #[serde(default)]
+    pub(crate) stores: Stores,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -191,6 +194,7 @@ impl Directory {
             forced_recoveries: self.forced_recoveries.clone(),
             forced_after_term: self.forced_after_term,
             uncertain_versions: self.uncertain_versions.clone(),
+            stores: self.stores.clone(),
             shortages: Vec::new(),
             unmet: None,
         })
@@ -249,6 +253,7 @@ impl Directory {
         let changed = self.arrays.take_changed();
         changed.iter().for_each(|&(id, before)| self.arrays.close_old_versions(id, before));
         let changed = locks.chain(changed.into_iter().map(|(id, _)| Topic::Array(id)));
+        self.note_given_up_tables();
         let (garbage, changed) = (self.series.take_freed(), changed.collect());
         (applied, Effects { garbage, changed, shortages })
     }
@@ -333,6 +338,11 @@ impl Directory {
             }
             Command::Hold { nodes, for_s, user } => self.hold(&nodes, for_s, &user).map(done),
             Command::Upgrade(step) => self.upgrade(&step).map(done),
+            Command::RecordStore { writer } => self.record_store(writer).map(done),
+            Command::ForgetStore { writer } => {
+                self.stores.forget(writer);
+                Ok(Applied::Done)
+            }
             Command::Barrier => Ok(Applied::Done),
             Command::Readers { node, incarnation, sequence, attempt } => {
                 self.note_readers((node, incarnation), sequence, attempt);

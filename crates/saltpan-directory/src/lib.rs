@@ -4,7 +4,7 @@
 //! state on every voter. [`Scheduler`] is what the leader knows besides, from its clock and the
 //! heartbeats. It changes nothing itself: it proposes commands, and hands out tasks.
 //!
-//! The state is in `nodes`, `catalog`, `tree`, `arrays`, `series`, `locks`, `batches` and `outcomes`. `commands` change
+//! The state is in `nodes`, `catalog`, `tree`, `arrays`, `series`, `locks`, `batches`, `outcomes` and `stores`. `commands` change
 //! it, `queries` read it, and `rules` has what both need to know. `directory` says which command is where.
 //! `doubts` has all that concerns the changes that a rebuild could not vouch for.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -26,6 +26,7 @@ mod rules;
 mod scheduler;
 mod series;
 mod snapshot;
+mod stores;
 mod tree;
 mod usage;
 

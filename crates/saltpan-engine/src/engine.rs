@@ -8,6 +8,7 @@ use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
     Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
 };
+use saltpan_proto::external::Dependent;
 use saltpan_proto::history::{History, MAX_HISTORIES};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
@@ -20,7 +21,8 @@ use saltpan_proto::status::{LockCursor, LockPage, PoolStatus};
 use saltpan_proto::{
     Access, ArrayId, ArrayInfo, ArrayListing, CatalogChange, Declared, Doubt, Error, ErrorKind,
     Expected, GroupInfo, Index, Intent, NodeId, Outcome, Page, PinnedArray, Result, Revision,
-    SnapshotSummary, TreePage, TxnId, User, Version, check_name, check_name_length, check_ranges,
+    SeriesId, SnapshotSummary, TreePage, TxnId, User, Version, check_name, check_name_length,
+    check_ranges,
 };
 use saltpan_runtime::{Archives, Counter, Host, Network, Service};
 use tokio::time::{Instant, sleep, timeout};
@@ -444,6 +446,16 @@ impl Engine {
     ) -> Result<bool> {
         let query = Query::Shared { user: user.clone(), arrays, bytes };
         unpack!(self.0.ask(query).await?, Answer::Shared(it) => it)
+    }
+
+    /// Looks for what rests on some files or folders, among the next few series `after` one. Also says after
+    /// which to go on, if there are more.
+    pub async fn find_dependent(
+        &self,
+        paths: &[String],
+        after: Option<SeriesId>,
+    ) -> Result<(Option<Dependent>, Option<SeriesId>)> {
+        crate::external::find_dependent(&self.0, paths, after).await
     }
 
     /// See [`Query::Doubts`].

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, bail, ensure};
 use saltpan_archive::Place;
 use saltpan_archive::bucket::{Allowed, Bucket, Settings};
+use saltpan_proto::PoolId;
 use serde::{Deserialize, Serialize};
 
 const MAX_NAME_BYTES: usize = 64;
@@ -39,6 +40,14 @@ impl Archive {
     /// One with no other settings.
     pub fn at(url: &str) -> Self {
         Self { url: url.into(), ..Self::default() }
+    }
+
+    /// Lets a pool whose nodes run as the caller send arrays there. A prefix on S3 needs nothing.
+    pub fn initialise(&self, name: &str, pool: PoolId) -> Result<()> {
+        match self.place(name)? {
+            Place::Folder(root) => Ok(saltpan_archive::initialise(&root, pool)?),
+            Place::Bucket(_) => Ok(()),
+        }
     }
 
     fn place(&self, name: &str) -> Result<Place> {

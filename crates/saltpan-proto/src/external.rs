@@ -19,6 +19,8 @@ pub const MAX_TABLE_CHUNKS: usize = 16_384;
 pub const MAX_TABLE_BYTES: u64 = 2 << 20;
 /// The most bytes in a [`Sample`].
 pub const MAX_SAMPLE_BYTES: usize = 64 << 10;
+/// The most paths that one call asks about.
+pub const MAX_PATHS_OF_CALL: usize = 256;
 const PRIVATE_PREFIX: &str = ".saltpan-";
 const MAX_CODECS: usize = 8;
 const MAX_PATH_BYTES: usize = 4096;
@@ -205,6 +207,15 @@ impl Add for Staged {
             staged_bytes: self.staged_bytes + other.staged_bytes,
         }
     }
+}
+
+/// What rests on some files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dependent {
+    /// One of the arrays that have mapped them, by its last name.
+    pub array: String,
+    /// Whether the newest version of some array does. If not, only snapshots and readers do.
+    pub is_live: bool,
 }
 
 /// Why a chunk cannot be read. Each has a sentence that names the file.

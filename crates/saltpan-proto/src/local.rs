@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archiving;
 use crate::directory::DrainMode;
-use crate::external::{ChunkTable, Sample, Staged};
+use crate::external::{ChunkTable, Dependent, Sample, Staged};
 use crate::history::History;
 use crate::job::{JobAttempt, JobRecord};
 use crate::recovery::{Accepted, Resume, Resumed};
@@ -34,7 +34,7 @@ use crate::team::{TeamCall, TeamReply};
 use crate::{
     Access, ArrayId, ArrayInfo, ArrayListing, BLOCK_BYTES, CatalogChange, Committed, Declared,
     Doubt, Error, Expected, GroupInfo, Index, NodeId, Opened, Outcome, Page, PinnedArray, PoolId,
-    Result, Revision, Selection, SnapshotSummary, TreePage, TxnId, Version,
+    Result, Revision, Selection, SeriesId, SnapshotSummary, TreePage, TxnId, Version,
 };
 
 /// The version of this protocol.
@@ -372,6 +372,9 @@ pub enum Call {
     LoadRanges { txn: Handle, ranges: Range<u32>, slot: u32 },
     /// Raises the pool's format, without these drained nodes. For operators. Answers `Finalized`.
     Finalize { without: Vec<NodeId> },
+    /// Looks for anything in the pool that rests on these files or folders, among the next few series `after`
+    /// one. Each is an URL, or is absolute and has no link. Answers `Dependent`.
+    FindDependent { paths: Vec<String>, after: Option<SeriesId> },
 }
 
 /// When a program will read a block that it pins.
@@ -527,4 +530,9 @@ pub enum Reply {
     },
     /// The pool's format now.
     Finalized(crate::release::Format),
+    /// If there are more series, ask again after the `last`.
+    Dependent {
+        found: Option<Dependent>,
+        last: Option<SeriesId>,
+    },
 }

@@ -194,6 +194,15 @@ impl Connection {
         Ok(waiting(py, || self.pool.givers())?.into_iter().map(|(uid, at)| (uid, at.0)).collect())
     }
 
+    /// An array that rests on some of these files, and whether a newest version does.
+    fn find_dependent(
+        &self,
+        py: Python<'_>,
+        paths: Vec<String>,
+    ) -> PyResult<Option<(String, bool)>> {
+        Ok(waiting(py, || self.pool.find_dependent(&paths))?.map(|it| (it.array, it.is_live)))
+    }
+
     fn purged_from(&self, py: Python<'_>, snapshot: &str) -> PyResult<Vec<String>> {
         waiting(py, || self.pool.purged_from(snapshot))
     }

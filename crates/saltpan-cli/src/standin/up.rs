@@ -1,6 +1,6 @@
 //! `saltpan up`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -49,7 +49,7 @@ pub struct UpArgs {
     /// The flash that each node may use [default: an equal part of the disk's free space]
     #[arg(long, value_name = "SIZE")]
     flash: Option<Size>,
-    /// A folder or an S3 prefix whose files may be imported in place, like ocean=file:///data/ocean
+    /// A folder or an S3 prefix to import from in place and to archive to, like ocean=file:///data/ocean
     #[arg(long, value_name = "NAME=URL")]
     archive: Vec<String>,
     /// Any other setting of the node's configuration file, for the nodes that this starts
@@ -81,7 +81,9 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
     let no_copy = copies::exclude(&pool)?;
     let grows = args.nodes.is_some_and(|count| count as usize > pool.nodes.len())
         && pool.running().count() > 0;
+    let named = if is_new { Vec::new() } else { archives_of(&pool) };
     let stopped = prepare(&mut pool, args)?;
+    initialise_archives(&pool, &named)?;
     let mut started = start(&mut pool, stopped)?;
     drop((locks, no_copy));
     // A directory of fewer than five voters waits for this word. The layout lists the whole pool.
@@ -89,6 +91,27 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
     let word = if is_new { Resume::default() } else { Resume::with_all_of(nodes) };
     let ready = ready::wait(&pool, &mut started, args.node, &word);
     ready.and(if grows { divide_disks_anew(&dir) } else { Ok(()) })
+}
+
+fn archives_of(pool: &StandIns) -> Vec<(String, Archive)> {
+    let all = pool.nodes.iter().flat_map(|node| node.archives.clone());
+    BTreeMap::from_iter(all.map(|it| ((it.0.clone(), it.1.url.clone()), it)))
+        .into_values()
+        .collect()
+}
+
+/// To name an archive is the operator's word that it is there. A later start says no such thing, and may find
+/// an empty mount point, so those that were `named` before are left as they are.
+fn initialise_archives(pool: &StandIns, named: &[(String, Archive)]) -> Result<()> {
+    let pool_id = pool.nodes[0].load_key()?.pool_id();
+    for (name, archive) in archives_of(pool) {
+        if !named.iter().any(|it| it.1.url == archive.url)
+            && let Err(error) = archive.initialise(&name, pool_id)
+        {
+            println!("note: arrays cannot be sent to archive {name:?}, only read from it: {error}");
+        }
+    }
+    Ok(())
 }
 
 /// Running nodes follow their `flash_share` down.

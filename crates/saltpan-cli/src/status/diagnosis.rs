@@ -27,6 +27,7 @@ impl Report {
         self.diagnose_nodes();
         self.diagnose_conversions();
         self.diagnose_releases();
+        self.diagnose_stores();
         let stores = |it: &&Node| {
             !matches!(it.state, NodeState::Draining | NodeState::Drained)
                 && it.counter("directory_only") == 0
@@ -66,6 +67,20 @@ impl Report {
             format!("{place}user {} ({uid}) has reached {}", user_name(uid), limit.describe())
         };
         reached.into_iter().map(line).collect()
+    }
+
+    fn diagnose_stores(&mut self) {
+        for node in &self.nodes {
+            if let stores @ 1.. = node.counter("unmapped_stores") {
+                self.notes.push(format!(
+                    "nothing maps {} in the archives, which may be the only copy of what the pool \
+                     has lost; node {}'s log names each: import its `data.zarr` if you need that, \
+                     and then delete its folder",
+                    count(stores as usize, "store"),
+                    node.id
+                ));
+            }
+        }
     }
 
     fn diagnose_absences(&mut self) {

@@ -11,7 +11,7 @@ use crate::Directory;
 use crate::arrays::{Array, Edit};
 use crate::budget::{StepBudget, steps_to_list};
 use crate::commands::commit::check_disjoint;
-use crate::outcomes::{Attempt, TxnState};
+use crate::outcomes::Attempt;
 use crate::rules::verdicts::lists;
 use crate::series::{check_shape, malformed};
 
@@ -74,10 +74,9 @@ impl Directory {
     fn check_archival(&self, array: &Array, archival: Archival, read_at: Version) -> Result<()> {
         let name = self.arrays.name(array.id);
         self.arrays.check_not_in_doubt(array.id, None)?;
+        self.check_store_writer(archival.writer)?;
         if array.access.owner != archival.owner {
             Err(Error::permission_denied(format!("only its owner may archive array {name:?}")))
-        } else if self.outcomes.state(archival.writer) != TxnState::Undecided {
-            Err(Error::refused("its node has lost its lease; archive it again"))
         } else if array.last_truncation > read_at {
             // Rows that were cut off and have come again carry no sign of that.
             Err(Error::refused(format!("array {name:?} has been shortened; archive it again")))

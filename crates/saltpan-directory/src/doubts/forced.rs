@@ -51,6 +51,7 @@ impl Directory {
             let last_certain = self.version_of(after_index);
             // If nodes have joined since the restart, the last date is later than the missing commits.
             let is_late = self.membership().changed > last_certain;
+            self.stores.forget_unfinished(&self.outcomes, last_certain);
             self.skip_versions(last_certain, self.index_of(self.version), first);
             self.doubt_last_commits(self.last_change_unix_s().filter(|_| !is_late));
         }

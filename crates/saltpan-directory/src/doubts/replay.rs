@@ -140,6 +140,7 @@ impl Replay {
         for txn in self.directory.outcomes.outliving().clone() {
             self.log(Maintenance::AbandonBatch { txn });
         }
+        self.directory.stores.forget_unfinished(&self.certain.outcomes, self.certain.last);
         self.directory.outcomes.forget_uncertain(&self.certain.outcomes);
         for change in linked(std::mem::take(&mut self.changes)) {
             self.add_doubt(change);

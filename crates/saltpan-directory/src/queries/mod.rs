@@ -2,6 +2,7 @@
 
 pub(crate) mod begin;
 mod boxed_pages;
+mod external;
 mod listings;
 pub(crate) mod loss_report;
 mod pins;
@@ -109,6 +110,8 @@ impl Directory {
                 Answer::Histories(arrays.map(|&id| self.history(user, id)).collect())
             }
             Query::Schedules { after } => Answer::Schedules(self.list_schedules(after.as_ref())),
+            Query::Store { writer, series } => Answer::Store(self.store_verdict(*writer, series)),
+            Query::External { after } => self.external_series(*after),
             Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),
         })

@@ -1,6 +1,8 @@
 //! The newest change by a user that an answer shows. The answer is as durable as that change.
 
-use saltpan_proto::directory::{Answer, BeginQuery, Begun, Query, SeriesVerdict, Verdict};
+use saltpan_proto::directory::{
+    Answer, BeginQuery, Begun, Query, SeriesVerdict, StoreVerdict, Verdict,
+};
 use saltpan_proto::{ArrayId, ArrayInfo, Result, Version};
 
 use crate::Directory;
@@ -41,6 +43,8 @@ impl Directory {
             }
             // Any change may be why a shard is garbage, or why locks were not given.
             (_, Ok(answer)) if names_garbage(answer) => self.version,
+            // A file that nothing is said to rest on may be replaced.
+            (Query::External { .. }, _) => self.version,
             (Query::Granted { .. }, Err(_)) => self.version,
             // These are asked at a version that a begin has given.
             (
@@ -58,6 +62,7 @@ impl Directory {
                 | Query::SeriesVerdicts { .. }
                 | Query::Shards { .. }
                 | Query::Verdicts { .. }
+                | Query::Store { .. }
                 | Query::Membership
                 | Query::MembershipChanges { .. }
                 | Query::Status
@@ -102,6 +107,7 @@ fn names_garbage(answer: &Answer) -> bool {
     match answer {
         Answer::SeriesVerdicts(verdicts) => verdicts.contains(&SeriesVerdict::Garbage),
         Answer::Verdicts(verdicts) => verdicts.contains(&Verdict::Garbage),
+        Answer::Store(verdict) => *verdict != StoreVerdict::Needed,
         _ => false,
     }
 }

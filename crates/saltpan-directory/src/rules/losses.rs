@@ -6,7 +6,7 @@ use itertools::{Either, Itertools};
 use rangemap::RangeSet;
 use saltpan_proto::directory::{LossCursor, NodeState};
 use saltpan_proto::{
-    ArrayId, Error, Grid, NodeId, Piece, Reason, Result, Selection, Source, Tile, Version,
+    ArrayId, Error, Grid, NodeId, Piece, Reason, Result, Selection, Series, Source, Tile, Version,
 };
 
 use crate::arrays::{Arrays, MapAt, VersionedMap};
@@ -229,6 +229,12 @@ impl<'a> Losses<'a> {
                 "the nodes that hold part of array {name:?} are still joining; try again"
             )),
         })
+    }
+
+    /// Whether a reader of some of a series would get `RangeLost`.
+    pub fn has_lost_extent(self, series: &Series) -> bool {
+        let is_expected = |node| self.presence(node) >= Presence::Expected;
+        series.sets_beyond_repair(is_expected).iter().any(Option::is_some)
     }
 
     fn presence(self, node: NodeId) -> Presence {

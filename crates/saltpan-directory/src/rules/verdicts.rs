@@ -63,7 +63,7 @@ impl Verdicts<'_> {
     }
 
     /// Whether a transaction needs no shard that it has not published, and never will.
-    fn is_closed(self, txn: TxnId) -> bool {
+    pub fn is_closed(self, txn: TxnId) -> bool {
         let incarnation_ended = txn.incarnation <= self.nodes.last_incarnation(txn.node)
             && !self.nodes.is_alive(txn.node, txn.incarnation);
         let is_kept =

@@ -64,6 +64,9 @@ pub(crate) struct SeriesTable {
     /// Shards that the command being applied has unlisted.
     #[serde(skip)]
     freed: Vec<(NodeId, Garbage)>,
+    /// The archived series of which it has unmapped bytes that could not be read.
+    #[serde(skip)]
+    given_up_unreadable: BTreeMap<SeriesId, Arc<Series>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -245,6 +248,17 @@ impl SeriesTable {
         std::mem::take(&mut self.freed)
     }
 
+    pub fn take_given_up_unreadable(&mut self) -> BTreeMap<SeriesId, Arc<Series>> {
+        std::mem::take(&mut self.given_up_unreadable)
+    }
+
+    fn note_given_up(&mut self, id: SeriesId) {
+        if id.is_archived() && self.indexes.health.damaged.contains(&id) {
+            let series = self.get(id).map(|it| (id, it.series.clone()));
+            self.given_up_unreadable.extend(series);
+        }
+    }
+
     /// Adds a series that [`refer`](Self::refer) will be told about.
     /// [`remove_if_unused`](Self::remove_if_unused) must follow in the same command.
     pub fn insert(&mut self, series: Series, scratch: bool, owner: u32, version: Version) {
@@ -401,6 +415,7 @@ impl SeriesTable {
     /// Notes that only older versions of `array` map some bytes. If they were the last for which the
     /// memory of their series was charged, gives that.
     pub fn retire(&mut self, id: SeriesId, array: ArrayId, len: u64, now: Version) -> u64 {
+        self.note_given_up(id);
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
         self.indexes.count_dead(record, false);
@@ -421,6 +436,7 @@ impl SeriesTable {
     /// were the last. Says how many steps that took.
     pub fn release(&mut self, reference: &Reference, array: ArrayId, now: Version) -> u64 {
         let id = reference.series;
+        self.note_given_up(id);
         let Some((_, record)) = self.records.get_mut(id) else { return 0 };
         let record = Arc::make_mut(record);
         if let Some(sharing) = &mut record.sharing {

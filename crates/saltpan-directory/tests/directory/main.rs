@@ -27,6 +27,7 @@ mod revisions;
 mod schedules;
 mod series;
 mod shares;
+mod stores;
 mod tasks;
 mod tiles;
 mod tree_model;

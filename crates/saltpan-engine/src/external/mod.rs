@@ -2,9 +2,11 @@
 //!
 //! - `read`: from some bytes of an extent to the parts of chunks that have them.
 //! - `staging`: each chunk is decoded by one node, which keeps it on its flash for the whole pool.
+//! - `dependents`: whether anything in the pool rests on some files.
 //! - `streams`: how far to stage ahead of a reader.
 //! - `store`: the names and the chunks of the Zarr stores that the pool writes.
 
+mod dependents;
 mod memo;
 mod read;
 mod staging;
@@ -12,5 +14,6 @@ pub(crate) mod state;
 pub(crate) mod store;
 mod streams;
 
+pub(crate) use dependents::find_dependent;
 pub(crate) use read::{bytes_under, check_sample, read, stage};
 pub(crate) use staging::{Purpose, StagingHandler, is_home, read_back, read_uncached};

@@ -1,6 +1,6 @@
 //! What a node keeps in memory for reading external extents.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ pub(crate) struct External {
     /// Chunks that are on their way to an archive. To read one may take room for decoding.
     pub encoding: ByteSemaphore,
     pub streams: Streams,
+    /// By archive, the stores that nothing maps and that may be the only copy, if this node looks after it.
+    pub unmapped_stores: Mutex<BTreeMap<String, BTreeSet<String>>>,
     /// When a read last decoded each of some chunks that the flash did not take.
     pub(super) misses: Mutex<BTreeMap<ExtentId, Duration>>,
 }
@@ -37,6 +39,7 @@ impl External {
             decoding: ByteSemaphore::new(memory_bytes / 8),
             encoding: ByteSemaphore::new(memory_bytes / 8),
             streams: Streams::new((memory_bytes / 4).min(1 << 30)),
+            unmapped_stores: Mutex::default(),
             misses: Mutex::default(),
         }
     }

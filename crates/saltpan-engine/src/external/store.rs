@@ -13,8 +13,11 @@ pub(crate) const PART_CHUNKS: u64 = 64;
 /// To delete a store, a node asks about each of its parts.
 pub(crate) const MOST_PARTS: u32 = 1 << 20;
 
-/// The name of a store's folder. It says all that decides whether the store is needed, so no file that is
-/// missing or out of date can make it seem to be garbage.
+/// A store has this folder from when the directory has recorded it, which is before its first chunk, until
+/// the directory has released it. So one without it has never been mapped, or is half deleted.
+pub(crate) const RECORDED: &str = "recorded";
+
+/// The name of a store's folder. It says all that the directory must be asked about the store.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StoreName {
     pub owner: u32,

@@ -1,21 +1,21 @@
-//! Deleting the stores in an archive that nothing maps. As with shards, only the directory's word is a
-//! reason: the store's writer has ended, and none of its series is listed. While the pool has lost bytes,
-//! the same round heals the tables of the stores that stay.
+//! Deleting the stores in an archive that the directory has released. One that nothing maps, but that it has
+//! not released, may be the only copy: it stays, and the operator is told. While the pool has lost bytes, the
+//! same round heals the tables of the stores that are needed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use saltpan_proto::directory::{Answer, Query, SeriesVerdict};
+use saltpan_proto::Result;
+use saltpan_proto::directory::{Answer, Command, Query, StoreVerdict};
 use saltpan_proto::external::private_folder;
-use saltpan_proto::planted::Bug;
-use saltpan_proto::{Result, SeriesKey};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::collect::recent_rebuild;
 use crate::calls::unpack;
 use crate::external::is_home;
-use crate::external::store::StoreName;
+use crate::external::store::{RECORDED, StoreName};
 use crate::node::Node;
 use crate::transaction::heal_store;
 
@@ -38,6 +38,8 @@ pub(crate) async fn collect_for_ever(node: Arc<Node>, archive: String) {
                     INTERVAL_AFTER_FAILURE
                 }
             };
+        } else {
+            report_unmapped(&node, &archive, BTreeSet::new());
         }
     }
 }
@@ -45,54 +47,82 @@ pub(crate) async fn collect_for_ever(node: Arc<Node>, archive: String) {
 /// Says how many stores are left. One that cannot be deleted does not hold up the others.
 async fn collect(node: &Arc<Node>, archive: &str) -> Result<u32> {
     let (archives, top) = (node.external.archives()?, private_folder(node.control.pool()));
-    let (mut kept, mut failure) = (Vec::new(), None);
+    let (mut needed, mut unmapped, mut failure) = (Vec::new(), BTreeSet::new(), None);
     for name in archives.list(archive, &top).await?.iter().filter_map(|it| StoreName::parse(it)) {
-        if !is_garbage(node, name).await? || may_lack_commits(node, name).await? {
-            kept.push(name);
-        } else if let Err(error) = archives.delete(archive, &format!("{top}/{name}")).await {
-            failure = Some(error);
-        } else {
-            info!(archive, store = %name, "deleted a store that nothing maps");
-            node.count("stores_deleted", 1);
+        let (verdict, store) = (verdict_on(node, name).await?, format!("{top}/{name}"));
+        if verdict == StoreVerdict::Needed || may_lack_commits(node, name).await? {
+            needed.push(name);
+            continue;
+        }
+        match delete_unless_last_copy(node, archive, (name, &store), verdict).await {
+            Ok(true) => {
+                info!(archive, store, "deleted a store that nothing maps");
+                node.count("stores_deleted", 1);
+            }
+            Ok(false) => drop(unmapped.insert(store)),
+            Err(error) => failure = Some(error),
         }
     }
-    if !kept.is_empty() && has_lost_bytes(node).await? {
-        for &name in &kept {
+    let left = needed.len() + unmapped.len();
+    report_unmapped(node, archive, unmapped);
+    if !needed.is_empty() && has_lost_bytes(node).await? {
+        for &name in &needed {
             heal_store(node, archive, name).await?;
         }
     }
-    failure.map_or(Ok(kept.len() as u32), Err)
+    failure.map_or(Ok(left as u32), Err)
+}
+
+/// Says whether it has deleted the store. If it stops after any step, the next round does the rest.
+async fn delete_unless_last_copy(
+    node: &Node,
+    archive: &str,
+    (name, store): (StoreName, &str),
+    verdict: StoreVerdict,
+) -> Result<bool> {
+    let archives = node.external.archives()?;
+    match verdict {
+        StoreVerdict::Released => {
+            archives.delete(archive, &format!("{store}/{RECORDED}")).await?;
+            node.submit(Command::ForgetStore { writer: name.writer }).await?;
+        }
+        StoreVerdict::Unrecorded
+            if !archives.list(archive, store).await?.iter().any(|it| it == RECORDED) => {}
+        _ => return Ok(false),
+    }
+    archives.delete(archive, store).await.map(|()| true)
+}
+
+/// Logs each once, and counts them for `saltpan status`.
+fn report_unmapped(node: &Node, archive: &str, stores: BTreeSet<String>) {
+    let mut all = node.external.unmapped_stores.lock();
+    let known = all.entry(archive.into()).or_default();
+    for store in stores.difference(known) {
+        warn!(archive, store, "kept a store that nothing maps, since it may be the only copy");
+    }
+    *known = stores;
+    let count = all.values().map(|it| it.len() as u64).sum();
+    node.host.metrics().counter("unmapped_stores").set(count);
 }
 
 async fn has_lost_bytes(node: &Node) -> Result<bool> {
     unpack!(node.ask(Query::Status).await?, Answer::Status(it) => it.lost_bytes > 0)
 }
 
-/// A series that was once garbage is so for ever, so the answers need not be of one moment.
-async fn is_garbage(node: &Node, name: StoreName) -> Result<bool> {
-    let mut part = 0;
-    while part < name.parts {
+/// Once its writer has ended no series of a store is listed anew, so the answers need not be of one moment.
+async fn verdict_on(node: &Node, name: StoreName) -> Result<StoreVerdict> {
+    let (mut part, mut verdict) = (0, StoreVerdict::Released);
+    while part < name.parts && verdict != StoreVerdict::Needed {
         // A store that is in use is nearly always known by one of its first few.
-        let parts = part..name.parts.min(part + part.clamp(16, BATCH));
-        let key = |part| SeriesKey { series: name.series(part), placed_by: name.writer };
-        let (asked, keys) = (1..=parts.len(), parts.map(key).collect());
-        let answer = node.ask(Query::SeriesVerdicts { node: node.config.node, keys }).await?;
-        let verdicts =
-            unpack!(answer, Answer::SeriesVerdicts(it) if asked.contains(&it.len()) => it)?;
-        let is_needed = |verdict: &SeriesVerdict| match verdict {
-            SeriesVerdict::Listed(_) => !Bug::EarlyStoreDeletion.is_planted(),
-            SeriesVerdict::Undecided => true,
-            SeriesVerdict::Garbage => false,
-        };
-        if verdicts.iter().any(is_needed) {
-            return Ok(false);
-        }
-        part += verdicts.len() as u32;
+        let end = name.parts.min(part + part.clamp(16, BATCH));
+        let series = (part..end).map(|it| name.series(it)).collect();
+        let answer = node.ask(Query::Store { writer: name.writer, series }).await?;
+        (part, verdict) = (end, verdict.max(unpack!(answer, Answer::Store(it) => it)?));
     }
-    Ok(true)
+    Ok(verdict)
 }
 
-/// After a recovery the directory may not know of a swap, and the store may have the only copy.
+/// After a recovery the directory may not know of a snapshot or a clone, and its user may want the values.
 async fn may_lack_commits(node: &Node, name: StoreName) -> Result<bool> {
     let doubts = unpack!(node.ask(Query::Doubts { after: 0 }).await?, Answer::Doubts(it) => it)?;
     Ok(!doubts.is_empty()

@@ -115,6 +115,10 @@ pub enum Command {
     Readers { node: NodeId, incarnation: Incarnation, sequence: u64, attempt: Option<JobAttempt> },
     /// Raises the pool's format.
     Upgrade(Upgrade),
+    /// Records a store in an archive, by the job that writes it, which must be open. See [`StoreVerdict`](super::StoreVerdict).
+    RecordStore { writer: TxnId },
+    /// Drops the record of a store that was `Released`.
+    ForgetStore { writer: TxnId },
 }
 
 impl Command {

@@ -30,7 +30,7 @@ pub use membership::{DrainMode, Member, Membership, NodeState, ProgramsOnly};
 pub use numbering::Numbering;
 pub use query::{
     Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PageMosaic, PartSources, PinQuery,
-    Query, SeriesVerdict, Verdict,
+    Query, SeriesVerdict, StoreVerdict, Verdict,
 };
 pub use rings::{Home, RINGS, Rings};
 pub use slowness::{Finding, PeerReport, Slowness};

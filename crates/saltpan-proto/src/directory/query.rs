@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::LockOwner;
 use super::{Coding, Membership, Pin};
+use crate::external::Dependent;
 use crate::history::History;
 use crate::schedule::{ScheduleInfo, ScheduleKey};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
@@ -99,6 +100,10 @@ pub enum Query {
     Histories { user: User, arrays: Vec<ArrayId> },
     /// A page of the schedules of snapshots, each with its maker, from after this one.
     Schedules { after: Option<ScheduleKey> },
+    /// Whether a store in an archive is needed, as far as these of its series go.
+    Store { writer: TxnId, series: Vec<SeriesId> },
+    /// The next few series that rest on files, from after this one.
+    External { after: Option<SeriesId> },
 }
 
 /// The answer to a [`Query`].
@@ -147,6 +152,12 @@ pub enum Answer {
     Shared(bool),
     Histories(Vec<Result<History>>),
     Schedules(Page<(User, ScheduleInfo)>),
+    Store(StoreVerdict),
+    /// The list may be empty before the end. `last` is the series to go on after, if there are more.
+    External {
+        series: Vec<(Arc<Series>, Dependent)>,
+        last: Option<SeriesId>,
+    },
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
@@ -326,6 +337,19 @@ pub enum SeriesVerdict {
     Undecided,
     /// It does not exist, and never will.
     Garbage,
+}
+
+/// What the directory knows of a store in an archive. Of the verdicts on its series, the greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StoreVerdict {
+    /// The directory has seen all that ever mapped it, and each was given up while it could be read.
+    Released,
+    /// Nothing maps it here, but the directory has no record of it. Commits that it lacks may have mapped it.
+    Unrecorded,
+    /// Nothing maps it, but some of it was deleted or overwritten while the pool called that lost.
+    GivenUpAsLost,
+    /// Something maps it, or its writer has not ended.
+    Needed,
 }
 
 /// Whether a shard is needed. Nothing will rely on a shard that was once `Garbage`, so even a voter

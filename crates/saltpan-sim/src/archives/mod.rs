@@ -79,10 +79,23 @@ async fn begin(node: &Node, ranges: Vec<Declared>) -> Result<Transaction> {
     node.engine.begin(request).await
 }
 
-/// Once every array is deleted.
+/// Once every array is deleted. Only a run with a ruin or a forced recovery may leave stores, which may then
+/// be the only copies. The nodes must report exactly those.
 pub fn find_leak(cluster: &Cluster) -> Result<(), String> {
     let Some(archives) = &cluster.archives else { return Ok(()) };
     ARCHIVES.iter().for_each(|name| archives.set_faults(name, ArchiveFaults::default()));
-    let left = ARCHIVES.iter().flat_map(|name| archives.files(name)).find(|path| is_private(path));
-    left.map_or(Ok(()), |path| Err(format!("an archive still has {path:?}")))
+    let left = ARCHIVES.iter().flat_map(|name| archives.files(name)).filter(|it| is_private(it));
+    let left = Vec::from_iter(left);
+    let may_keep = cluster.scenario.ends_in_ruin
+        || cluster.history().counts.contains_key("forced recoveries that were accepted");
+    let kept = left.iter().filter_map(|it| it.strip_suffix("recorded/name")).filter(|_| may_keep);
+    let kept = Vec::from_iter(kept);
+    if let Some(path) = left.iter().find(|path| !kept.iter().any(|it| path.starts_with(it))) {
+        return Err(format!("an archive still has {path:?}"));
+    }
+    let of_node = |it: &Node| it.engine.host().metrics().counter("unmapped_stores").get();
+    match cluster.running().iter().map(of_node).sum::<u64>() {
+        reported if reported == kept.len() as u64 => Ok(()),
+        reported => Err(format!("nodes report {reported} stores, and the archives have {kept:?}")),
+    }
 }

@@ -59,7 +59,7 @@ def export_dataset(
         compress: A level from 0, for none, to 9: of zlib in netCDF-4, and of Zstandard in Zarr.
         split: With `("time", 12)`, each 12 steps go to a file of their own, whose number is put
             before the suffix: `ocean-0.nc`, `ocean-1.nc`.
-        overwrite: Replace all the files of an earlier export, unless the dataset rests on them.
+        overwrite: Replace all the files of an earlier export, unless the pool reads them in place.
         helper: Only work for another process, on any node, that makes the same call.
         jobs: How many threads to use. The default is one for each core, as memory allows.
         progress: Show a progress bar.
@@ -96,7 +96,7 @@ def export_dataset(
 
         def find_old() -> set[Path]:
             old = _find_old(path, files, format, is_split=bool(split), overwrite=overwrite)
-            _sources.check_unused(pool, name, chosen, old)
+            _sources.check_unused(pool, old)
             return old
 
         total = sum(each.nbytes for dataset in files.values() for each in dataset.variables)
@@ -106,15 +106,16 @@ def export_dataset(
             tqdm, total=total, unit="B", unit_scale=True, unit_divisor=1024, disable=not progress
         )
         if isinstance(target, S3Path):
-            _sources.check_unused(pool, name, chosen, [target] if overwrite and not split else [])
+            replaced = [target] if overwrite and not split else []
+            (check := partial(_sources.check_unused, pool, replaced))()
             placed = {target.parent / it.name if split else target: files[it] for it in files}
             with counting() as bar:
                 copier = Copier(_crew.Crew(jobs), room_bytes, bar.update)
                 if format == "zarr":
                     _to_s3.write_stores(placed, copier)
                 else:
-                    replaces = overwrite and not split
-                    _to_s3.write_files(placed, partial(_write, format), copier, overwrite=replaces)
+                    build = partial(_write, format)
+                    _to_s3.write_files(placed, build, copier, check, overwrite=bool(replaced))
             return names
         with _replacing.replacing(path, find_old) as folder, counting() as bar:
             built = {folder.absolute() / file.name: dataset for file, dataset in files.items()}

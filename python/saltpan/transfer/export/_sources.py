@@ -1,37 +1,33 @@
-"""An export must not replace the files that its dataset rests on."""
+"""An export must not replace files that anything in the pool rests on."""
 
-import contextlib
+import os
+import time
 from collections.abc import Collection
 
-from saltpan._dataset import Dataset
 from saltpan._s3 import Location, S3Path
-from saltpan.array import Array
-from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
-from saltpan.transfer.in_place.staging import resting_bytes
 
-_PATHS_AT_ONCE = 64
+# An old version that nothing keeps is collected well within this.
+_COLLECTED_WITHIN_S, _POLL_S = 10.0, 0.25
 
 
-def check_unused(pool: Pool, name: str, chosen: Dataset, old: Collection[Location]) -> None:
-    """Raises if the `old` files or stores give bytes of what is exported, or of the rest of it.
-
-    The rest is all that the caller may read in the top group of `name`, at its newest version.
-    """
+def check_unused(pool: Pool, old: Collection[Location]) -> None:
+    """Raises if any user's array, clone, snapshot or reader rests on the `old` files or stores."""
     paths = sorted(str(it if isinstance(it, S3Path) else it.resolve()) for it in old)
-    if not paths:
-        return
-    arrays = [each.data for each in chosen.variables]
-    with contextlib.suppress(NotFound, PermissionDenied):
-        listed = pool._tree(name.partition("/")[0], with_attrs=False).arrays
-        arrays += [Array(pool, it) for it in listed if it.external_bytes]
-    batches = [paths[at : at + _PATHS_AT_ONCE] for at in range(0, len(paths), _PATHS_AT_ONCE)]
-    for array in arrays:
-        with contextlib.suppress(NotFound, PermissionDenied):
-            if array._describe().external_bytes and any(resting_bytes(array, *batches)):
-                more = ", or another of the files," * (len(paths) > 1)
-                raise FileExistsError(
-                    f"{array.name!r} is read in place from {paths[0]!r}{more} and would be lost; "
-                    f"pick another path, or first run `saltpan stage {name.partition('/')[0]} "
-                    "--keep`"
-                )
+    # No table can name a path that is not UTF-8.
+    paths = [it for it in paths if os.fsencode(it).decode(errors="replace") == it]
+    deadline = time.monotonic() + _COLLECTED_WITHIN_S
+    while found := pool._connection().find_dependent(paths):
+        name, is_live = found
+        source = repr(paths[0]) + ", or another of the files," * (len(paths) > 1)
+        if is_live:
+            raise FileExistsError(
+                f"{name!r} is read in place from {source} and would be lost; pick another path, "
+                f"or first have its owner run `saltpan stage {name.partition('/')[0]} --keep`"
+            )
+        if time.monotonic() > deadline:
+            raise FileExistsError(
+                f"a snapshot or a reader keeps an old version of {name!r}, which is read in place "
+                f"from {source} and would be lost; pick another path, or first delete or close that"
+            )
+        time.sleep(_POLL_S)

@@ -37,13 +37,22 @@ def check_free(path: S3Path, *, is_store: bool, is_split: bool, overwrite: bool)
 
 
 def write_files(
-    files: Mapping[S3Path, Dataset], build: Build, copier: Copier, *, overwrite: bool
+    files: Mapping[S3Path, Dataset],
+    build: Build,
+    copier: Copier,
+    check: Callable[[], None],
+    *,
+    overwrite: bool,
 ) -> None:
-    """The first of a series arrives last, so a series that has it is whole."""
+    """The first of a series arrives last, so a series that has it is whole.
+
+    `check` raises if what is there must stay. It is called before each upload.
+    """
     for path in sorted(files, reverse=True):
         with _s3.scratch_folder() as folder:
             (scratch := folder / "scratch").mkdir()
             build({(file := folder / "file"): files[path]}, copier, scratch)
+            check()
             _s3.put_file(file, path, is_new=not overwrite)
 
 

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_proto::archiving::{Member, Progress};
+use saltpan_proto::directory::Command;
 use saltpan_proto::external::{ChunkTable, StoredChunk, most_chunk_bytes, private_folder};
 use saltpan_proto::{ArrayInfo, Error, Intent, Piece, Result, schema};
 use saltpan_runtime::ArchiveRoot;
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::heal::heal_store;
 use self::write::Folder;
 use super::{OpenRange, Role, Transaction};
-use crate::external::store::{ChunkGrid, MOST_PARTS, PART_CHUNKS, StoreName};
+use crate::external::store::{ChunkGrid, MOST_PARTS, PART_CHUNKS, RECORDED, StoreName};
 use crate::membership::Job;
 use crate::node::Node;
 
@@ -96,6 +97,8 @@ impl Archiving {
         let names = txn.opened.iter().map(|it| format!("{:?}\n", it.array.spec.name));
         let note = format!("Version {} of:\n{}", txn.version, String::from_iter(names.take(100)));
         folder.put_checked("source.txt", note.into()).await?;
+        node.submit(Command::RecordStore { writer: name.writer }).await?;
+        folder.put_checked(&format!("{RECORDED}/name"), name.to_string().into()).await?;
         Ok(Self { writer, name, folder, url, arrays, state: Mutex::default() })
     }
 

@@ -1,0 +1,26 @@
+# ARK9 and ARK10: a store was deleted because nothing mapped it, although it was the only copy
+
+**How it showed.** ARK9: three disks went, and an archived array's table with them. The pool called the array lost, its owner deleted it, and the intact store went too.
+ARK10: the directory was rebuilt from a log that lacked the swap. Its map named shards that had long been freed, nothing named the store, and it was deleted once the recovery had been accepted.
+
+**Cause.** The reason to delete was an absence: no series of the store is listed, and its writer has ended. That is also true of a store that the directory has never heard of.
+
+| Option | Against |
+|---|---|
+| Refuse to delete an array whose table is lost | If the archive is gone too, the array can never be deleted. Overwrites and expiring snapshots would need the same refusal. It does nothing for ARK10. |
+| Keep every store from before a forced recovery | A pool of under five nodes has one at each restart, and would never delete a store again. |
+| Keep the stores of writers that the surviving log does not show to have ended, with no record | The directory knows only each node's last incarnation. A copy of the pool, or disks that went back unnoticed, would still delete what they never saw. |
+| **A record for each store, and deletion only on that record** | Two more log entries in a store's life, and 20 bytes of the directory. |
+
+**Fix.** The writer logs `RecordStore` before the first chunk. The directory releases a store only if it has that record, the writer has ended, no series is listed, and none was unmapped while a reader would have got `RangeLost`.
+Holders that are only starting do not count as lost, or a deletion just before a restart would leak. A forced recovery drops the records of writers that had not ended, since their swaps may be missing.
+Any other store that nothing maps stays. The node that collects logs it, and `status` says so until the operator has removed it.
+
+A writer that is killed before its record, or that wakes after its store was deleted, leaves files with no record. So the store has a folder `recorded` from just after its record until just before that is dropped, and one with neither is deleted.
+
+An array that is deleted after its table has healed loses its store, as any readable array does.
+
+The simulation asked that no store be left at the end, and two of its 24 seeds then failed: one rebuilds the directory after three losses, and one overwrites lost bytes.
+It still asks that of every run without a ruin or a forced recovery. In the others, what is left must be recorded stores, and exactly as many as the nodes report.
+
+**Tests.** `archives/test_last_copies.py::ark9_a_store_outlasts_an_array_that_is_deleted_while_its_table_is_lost`, `::ark10_a_store_outlasts_a_rebuild_from_a_log_that_lacks_it`, and `directory::stores`.
