@@ -13,7 +13,7 @@ WORKERS ?= $(shell echo $$(($(CORES) < 12 ? 2 : $(CORES) * 3 / 4)))
 FEW_WORKERS := $(shell echo $$(($(CORES) < 16 ? 2 : 4)))
 # With few cores the builds and suites take turns.
 AT_ONCE := -j$(shell [ $(CORES) -ge 16 ] || echo 1)
-DEBIAN_PACKAGES := cdo dpkg-dev fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables openssl pkg-config ferret-datasets prometheus rpm shellcheck slurm-client slurmctld slurmd systemd tmux
+DEBIAN_PACKAGES := cdo fuse3 nco r-cran-ncdf4 gfortran libmimalloc-dev libmpich-dev libopenmpi-dev mpich openmpi-bin iproute2 libucx-dev e2fsprogs mmdebstrap netcdf-bin nftables openssl pkg-config ferret-datasets prometheus rpm shellcheck slurm-client slurmctld slurmd systemd tmux
 SCRIPTS := tests/guest/build $(wildcard tests/guest/*.sh) .ci/run .ci/run-rust-test .ci/install-packages deploy/slurm/drain-hook deploy/slurm/job.sbatch deploy/wheel/build deploy/wheel/cc deploy/package/build deploy/package/postinst deploy/package/prerm
 # The other tests of datasets compare with xarray's Zarr backend, which at that version cannot use Zarr 3.1.
 LOWEST_TESTS := tests/datasets/test_xarray_dask.py tests/datasets/test_xarray_suite.py tests/transfer/test_read_back.py tests/groups/test_groups.py tests/datasets/test_dask_clusters.py -k "not tree.zarr and not roundtrip_endian"
@@ -198,7 +198,7 @@ wheel:
 
 # dist/saltpan_*.deb and dist/saltpan-*.rpm, from that wheel.
 deb-and-rpm: wheel
-	.ci/install-packages dpkg-dev rpm
+	.ci/install-packages rpm
 	deploy/package/build target/wheel/trial dist
 
 packages:

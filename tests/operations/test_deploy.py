@@ -64,6 +64,15 @@ def test_the_rpm_installs_a_command_that_finds_its_libraries(tmp_path):
     assert flags.startswith(f"-I{root}/")
     example = DEPLOY.parent / "examples/heat.c"
     subprocess.run(["cc", example, *flags.split(), "-o", tmp_path / "heat"], check=True)
+    # RLS7. The .deb asks for the same glibc, which is the newest that a symbol needs.
+    needed = re.findall(r"GLIBC_2\.(\d+)", subprocess.getoutput(f"rpm -qpR {package}"))
+    depends = subprocess.getoutput(f"dpkg-deb --field {tmp_path}/*.deb Depends")
+    assert f"libc6 (>= 2.{max(map(int, needed))})" in depends
+    # RLS2. This machine's own Python does not have the package.
+    backup = [root / "bin/saltpan", "backup", "/", tmp_path / "backup"]
+    done = subprocess.run(backup, env={"PATH": "/usr/bin"}, capture_output=True, text=True)
+    assert done.returncode != 0
+    assert "`backup` needs the Python package" in done.stderr
     assert (
         "ExecStart=/usr/bin/saltpan " in (root / "lib/systemd/system/saltpan.service").read_text()
     )

@@ -4,8 +4,9 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use saltpan_client::trust::is_installed_with;
+use saltpan_proto::release::Release;
 
 use crate::preload::set_environment;
 use crate::target::Target;
@@ -23,11 +24,24 @@ pub fn to_site_day(target: &Target, args: &[OsString]) -> Result<()> {
 /// Runs a module under the interpreter that this binary was installed with.
 fn to_module(target: &Target, verb: &str, module: &[&str], args: &[OsString]) -> Result<()> {
     let mut python = installed("python3")?;
+    // The .deb and the .rpm bring neither an interpreter nor the package.
+    ensure!(
+        python.get_program() != "python3" || path_has_package(),
+        "`{verb}` needs the Python package; install saltpan {} with pip, and use the `saltpan` that comes with it",
+        Release::own().name
+    );
     // A directory named saltpan in the working directory must not hide the package.
     python.env("PYTHONSAFEPATH", "1").arg("-m").args(module).args(args);
     python.env("SALTPAN_COMMAND", std::env::current_exe()?);
     set_environment(&mut python, &target.environment());
     bail!("cannot run Python for `{verb}`: {}; install saltpan with pip", python.exec())
+}
+
+/// Whether the `python3` that is on the path can find the package.
+fn path_has_package() -> bool {
+    let probe = "import importlib.util as it, sys; sys.exit(not it.find_spec('saltpan'))";
+    let ended = Command::new("python3").env("PYTHONSAFEPATH", "1").args(["-c", probe]).status();
+    ended.is_ok_and(|it| it.success())
 }
 
 /// Becomes `saltpan-bench`.
