@@ -1059,6 +1059,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [RLS5](bug-RLS5-login-machines-in-the-dashboard.md) | The dashboard counted login machines' caches as used flash |
 | [RLS2](bug-RLS2-commands-without-the-python-package.md) | `saltpan backup` from a package died with Python's own error |
 | [RLS7](bug-RLS7-the-deb-asked-for-too-new-a-glibc.md) | The `.deb` asked for glibc 2.34, and needs 2.28 |
+| [RLS1](bug-RLS1-another-release-was-taken-for-a-bad-name.md) | A node of another release was taken for a bad name |
+| [RLS6](bug-RLS6-old-programs-could-not-read-their-refusal.md) | Programs of 0.3 could not read why they were turned away |
 | [RST1](bug-RST1-shorter-file-of-an-uncommitted-step.md) | A file that an uncommitted step left shorter counted as lost |
 | [RST2](bug-RST2-listing-exempted-by-an-unlisted-name.md) | A name that a listing never has exempted it |
 | [RST3](bug-RST3-input-made-by-an-earlier-step.md) | An input that an earlier step made was never compared |

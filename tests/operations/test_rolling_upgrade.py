@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import saltpan
+from jobs.launching import python, report, restartable
 from standins import COMMAND, StandIns, default_environment, wait_until
 
 # Built with `--features saltpan-proto/planted`; `make test` does so.
@@ -113,18 +114,48 @@ def test_a_command_without_its_gate_would_stop_the_old_voters(start_pool):
 @pytest.mark.usefixtures("usual_restart_wait")
 def test_a_program_of_another_release_than_its_node_is_told_so(start_pool):
     stand_ins = start_pool(3)
-    array = stand_ins.connect(2).create("a", (8,), "u1")
+    pool = stand_ins.connect(2)
+    array = pool.create("a", (8,), "u1")
     stand_ins.stop(2)
     next_release(stand_ins, "up", "--node", 2, name="99.0.0")
     said = f"this program has saltpan {saltpan.__version__}, and its node runs 99.0.0"
-    with pytest.raises(ValueError, match=said):
+    with pytest.raises(saltpan.Unavailable, match=said):
         array[:] = 1
-    with pytest.raises(ValueError, match=said):
+    with pytest.raises(saltpan.Unavailable, match=said):  # RLS1: it was False.
+        assert "a" in pool
+    with pytest.raises(saltpan.Unavailable, match=said):
         stand_ins.connect(2)
     env = stand_ins.env | {"SALTPAN_SOCKET": str(stand_ins.dir / "run" / "node-2.sock")}
     del env["SALTPAN_POOL"]
     assert said in subprocess.run([COMMAND, "ls"], env=env, capture_output=True, text=True).stderr
     assert stand_ins.status()["nodes"][2]["release"] == "99.0.0"
+
+
+@needs_planted
+def test_a_job_goes_on_beside_a_node_that_has_been_upgraded(start_pool, tmp_path):
+    """RLS1. Its launcher took that node's refusal for the deletion of the job's record."""
+    code = """
+        counts = pool.create("counts", team.size, "i8")
+        for step in team.steps(10**6):
+            with step.transaction(counts.update(np.s_[team.rank : team.rank + 1])) as (y,):
+                y += 1
+            if (team.rank, step.number) == (0, 1):
+                print("runs")
+            if Path(sys.argv[1]).exists():
+                step.finish()
+    """
+    stand_ins = start_pool(4)
+    with restartable(stand_ins, 4, [*python(code), tmp_path / "end"], "--name", "rolled") as job:
+        job.hear()
+        stand_ins.command("drain", 3)
+        stand_ins.stop(3)
+        next_release(stand_ins, "up", "--node", 3, name="99.0.0")
+        counts = stand_ins.connect().open("counts")
+        goal = counts[0] + 100
+        wait_until(lambda: counts[0] > goal or job.poll() is not None, "more steps")
+        (tmp_path / "end").touch()
+        job.finish()
+    assert counts[:].tolist() == [report(stand_ins, "rolled")["steps"]] * 4
 
 
 @needs_planted

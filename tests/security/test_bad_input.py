@@ -177,7 +177,26 @@ def test_a_library_of_the_last_protocol_is_turned_away(unharmed):
         program.settimeout(30)
         program.connect(str(unharmed.dir / "run/node-1.sock"))
         program.sendall(HELLO[:-1] + bytes([8]))
-        assert b"the program speaks protocol 8" in program.recv(4096)
+        reply = program.recv(4096)[4:]
+    # RLS6. Those libraries decode a `BadValue` as these four bytes, a length and a text.
+    assert reply[:5] == bytes([0, 0, 1, 10, len(reply) - 5])
+    assert reply[5:].startswith(b"the program speaks protocol 8")
+
+
+def test_a_program_says_why_a_node_of_an_earlier_protocol_turns_it_away(tmp_path):
+    """RLS6. The reply is as release 0.3 sends it."""
+    said = b"the program speaks protocol 10 and its node 9"
+    reply = bytes([0, 0, 1, 10, len(said)]) + said
+    env = {"SALTPAN_SOCKET": str(tmp_path / "node.sock")}
+    with socket.socket(socket.AF_UNIX) as node:
+        node.settimeout(60)
+        node.bind(env["SALTPAN_SOCKET"])
+        node.listen()
+        with subprocess.Popen([COMMAND, "ls"], env=env, stderr=subprocess.PIPE) as program:
+            with node.accept()[0] as link:
+                link.recv(4096)
+                link.sendall(struct.pack("<I", len(reply)) + reply)
+            assert said in program.communicate(timeout=60)[1]
 
 
 @pytest.mark.parametrize("door", ["peers", "programs", "programs after hello"])

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use saltpan_proto::Reason;
 use saltpan_proto::local::Call;
 
 use crate::interrupt::{WaitLimit, interruptions};
@@ -112,8 +113,7 @@ fn keep_trying(
     loop {
         let is_last = !may_wait();
         match Session::connect(socket, wait_limit.at_least(LEAST_GREETING)) {
-            // The node is back, with another release.
-            Err(error) if error.kind == crate::ErrorKind::BadValue => return Err(error),
+            Err(error) if error.reason == Some(Reason::OtherRelease) => return Err(error),
             Err(error) if !is_last && interruptions() == interrupted => {
                 std::thread::sleep(wait_limit.next_sleep().or(Err(error))?.min(TRY_EVERY));
             }

@@ -14,6 +14,7 @@ use rustix::net::{
     SocketAddrUnix, SocketFlags, SocketType, sockopt,
 };
 use saltpan_proto::codec;
+use saltpan_proto::greeting::WrongProtocol;
 use saltpan_proto::local::{
     Call, MAX_FRAME_BYTES, PROTOCOL, Reply, SYSTEM_SOCKET, ToNode, ToProgram,
 };
@@ -66,7 +67,8 @@ impl Inbox {
         }
         let Some(body) = rest.get(..length) else { return Ok(None) };
         self.taken += size_of::<u32>() + length;
-        codec::decode(body).map(Some).map_err(io::Error::other)
+        let message = codec::decode(body).or_else(|why| WrongProtocol::reply_in(body).ok_or(why));
+        message.map(Some).map_err(io::Error::other)
     }
 
     fn fill_with_descriptors(

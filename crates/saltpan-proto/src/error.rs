@@ -99,6 +99,8 @@ pub enum Reason {
     SourceLost,
     /// A node cannot read these chunks where they lie, so their values must be copied.
     NotInPlace,
+    /// The program's node runs another release, so waiting for it is of no use. Nodes never send this.
+    OtherRelease,
 }
 
 /// What has happened to something that a change relied on.
@@ -162,6 +164,7 @@ impl Reason {
             Self::SourceChanged => "source_changed",
             Self::SourceLost => "source_lost",
             Self::NotInPlace => "not_in_place",
+            Self::OtherRelease => "other_release",
         }
     }
 
@@ -178,6 +181,7 @@ impl Reason {
             | Self::TooManyBatches
             | Self::Starting
             | Self::TeamBroken
+            | Self::OtherRelease
             | Self::NotKept => ErrorKind::Unavailable,
             Self::Quota | Self::OldVersions => ErrorKind::NoSpace,
             Self::NotHeld => ErrorKind::PermissionDenied,

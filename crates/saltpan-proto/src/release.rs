@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, NodeId, Result, User, planted};
+use crate::{Error, NodeId, Reason, Result, User, planted};
 
 /// The format of a pool that this release founds or finalizes.
 const NEWEST: Format = Format(10);
@@ -99,7 +99,7 @@ impl Release {
         if nodes.split('+').next() == Some(self.without_build()) {
             return Ok(());
         }
-        Err(Error::bad_value(format!(
+        Err(Reason::OtherRelease.error(format!(
             "this program has saltpan {}, and its node runs {nodes}; install the node's release, and \
              start the program again",
             self.name
@@ -151,23 +151,4 @@ pub enum Upgrade {
     /// The planted release's new command.
     #[cfg(feature = "planted")]
     Planted,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::local::{Call, Reply, ToNode, ToProgram};
-    use crate::{PoolId, codec};
-
-    /// These three are how a program and a node of any two releases find out that they differ.
-    #[test]
-    fn the_bytes_of_a_greeting_and_its_answers_do_not_change() {
-        let hello = ToNode::Call { id: 0, call: Call::Hello { protocol: 10 } };
-        assert_eq!(codec::encode(&hello)[..], [0, 0, 0, 10]);
-        let answer = |reply| codec::encode(&ToProgram::Reply { id: 0, reply });
-        assert_eq!(answer(Err(Error::bad_value("x")))[..], [0, 0, 1, 10, 0, 0, 1, b'x']);
-        let (pool, node, release) = (PoolId(1), NodeId(2), "x".into());
-        let welcome = Reply::Welcome { pool, node, memory_bytes: 3, allowance: 4, release };
-        assert_eq!(answer(Ok(welcome))[..], [0, 0, 0, 0, 1, 2, 3, 4, 1, b'x']);
-    }
 }

@@ -36,9 +36,10 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use saltpan_proto::greeting::WrongProtocol;
 use saltpan_proto::local::{Call, PROTOCOL, Reply, ToNode, ToProgram};
 use saltpan_proto::release::Release;
-use saltpan_proto::{Error, Result, User};
+use saltpan_proto::{Error, User, codec};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::sync::OwnedSemaphorePermit;
@@ -138,7 +139,16 @@ async fn greet(
             Err(error) => reject_connection(socket, id, error).await,
         };
     }
-    match check_greeting(&call).and_then(|()| Session::new(gateway, user, pid)) {
+    let session = match call {
+        Call::Hello { protocol: PROTOCOL } => Session::new(gateway, user, pid),
+        Call::Hello { protocol } => {
+            let refusal = codec::encode(&WrongProtocol::new(protocol));
+            wire::write_all(socket, &wire::with_length(&refusal)).await?;
+            return Err(io::Error::other(format!("it speaks protocol {protocol}")));
+        }
+        _ => Err(Error::bad_value("a connection must start with Hello")),
+    };
+    match session {
         Ok(session) => {
             let welcome = Reply::Welcome {
                 pool: session.gateway.config.pool,
@@ -165,16 +175,4 @@ async fn reject_connection(
 ) -> io::Result<Option<Session>> {
     wire::send(socket, &ToProgram::Reply { id, reply: Err(error.clone()) }, &[]).await?;
     Err(io::Error::other(error))
-}
-
-fn check_greeting(call: &Call) -> Result<()> {
-    match call {
-        Call::Hello { protocol: PROTOCOL } => Ok(()),
-        Call::Hello { protocol } => Err(Error::bad_value(format!(
-            "the program speaks protocol {protocol} and its node {PROTOCOL}; \
-             install saltpan {}, which the node runs",
-            Release::own().name
-        ))),
-        _ => Err(Error::bad_value("a connection must start with Hello")),
-    }
 }

@@ -69,7 +69,11 @@ pub(super) fn frame(message: &ToProgram) -> Vec<u8> {
         let advice = "the answer is over 16 MiB; ask for less at a time";
         return frame(&ToProgram::Reply { id, reply: Err(Error::bad_value(advice)) });
     }
-    [&(encoded.len() as u32).to_le_bytes()[..], &encoded].concat()
+    with_length(&encoded)
+}
+
+pub(super) fn with_length(encoded: &[u8]) -> Vec<u8> {
+    [&(encoded.len() as u32).to_le_bytes(), encoded].concat()
 }
 
 /// Writes so that a `splice` from the socket has to copy, at its caller's cost. A program could
