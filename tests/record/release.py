@@ -140,6 +140,7 @@ def perform(run: Run, seed: int, top: Path) -> tuple[bool, str]:
     summary = summary_in(output.read_text())
     said, seconds = verdict(run, status, summary), time.monotonic() - start
     line = f"{run.name:14} seed {seed} {seconds:4.0f} s  {said}: {counts(summary)}"
+    line += f"; load {os.getloadavg()[0]:.0f}"  # Time bounds do not hold on a starved machine.
     if said != "held":
         return False, f"{line}; see {output}"
     shutil.rmtree(folder)
