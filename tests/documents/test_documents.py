@@ -4,6 +4,7 @@ A document's Python snippets are one program, attached to a node of a fresh pool
 shell snippets that work on arrays are run in their turn.
 """
 
+import codeop
 import re
 import subprocess
 import sys
@@ -55,6 +56,18 @@ def test_the_snippets_run(start_pool, public_dir, monkeypatch, document):
     assert stand_ins.total("oom_kills") == 0
     if document.name == "tutorial.md":
         assert Path("water-masses.png").stat().st_size > 10_000
+
+
+@pytest.mark.parametrize("document", DOCUMENTS, ids=lambda path: path.name)
+def test_the_snippets_can_be_pasted_into_an_interactive_python(document):
+    # There only an empty line ends a block, and any empty line does.
+    for _, language, body in FENCE.findall(document.read_text()):
+        typed = []
+        for line in [*body.splitlines(), ""] if language == "python" else []:
+            typed.append(line)
+            if codeop.compile_command("\n".join(typed), document.name):
+                typed.clear()
+        assert not typed
 
 
 @pytest.mark.parametrize("example", sorted(ROOT.glob("examples/*.py")), ids=lambda path: path.name)
