@@ -148,6 +148,9 @@ class Array(Node[_native.ArrayInfo]):
     ) -> Transaction[NDArray[Any]]:
         """Declare a range to read. It is a snapshot: it never waits for a writer, or holds one up.
 
+        A data loader should take an epoch's samples from one view with `pattern="random"`, so that
+        all are of one version. Each of its workers opens its own.
+
         Args:
             index: The range, such as `np.s_[lo:hi]`.
             sweeps: How many times the program will pass over it.
@@ -206,6 +209,10 @@ class Array(Node[_native.ArrayInfo]):
         """Declare new rows at the end of axis 0. Appenders never wait for each other.
 
         The commit picks their place, and puts it in the transaction's `appended_at`.
+
+        A key's receipt is in the same commit, and guards that whole transaction. It takes 16 bytes
+        of your quota. It lasts through moves and truncations, until the array is deleted or
+        replaced, as by a restore.
 
         Args:
             rows: How many.
@@ -302,6 +309,9 @@ class Array(Node[_native.ArrayInfo]):
         """Replace a range in a transaction of its own, broadcasting and casting as NumPy does.
 
         Masked values become its `_FillValue` or `missing_value`, as in netCDF4, or else NaN.
+
+        If an append changes a length on which the index depends, it runs again by itself, for up to
+        5 s.
         """
         write = self.write(index)
         values = _masks.plain(values, self.dtype, lambda: self.attrs)

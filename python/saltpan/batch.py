@@ -43,6 +43,12 @@ class Batch(_native.Scope):
     may overwrite an earlier one, so a task that uses `write` can be run again.
 
     It can be pickled. A copy adds parts, and cannot end the batch.
+
+    Its parts' locks are taken one part at a time, so two batches can deadlock, and a part's begin
+    then raises `Deadlock`. Its appends are placed at its commit, in the order of their staging, so
+    a later part that writes `[:]` or `[-1:]` of such an array raises `ValueError`. It is refused if
+    an array that a part locked has been deleted or replaced, or if staged bytes are lost. Those
+    count against your quota, less the bytes that they will replace.
     """
 
     def __init__(self, pool: Client, begun: tuple[str, int] | None = None) -> None:

@@ -10,6 +10,7 @@ import multiprocessing
 import os
 import signal
 import sys
+import textwrap
 import threading
 import time
 import warnings
@@ -22,6 +23,7 @@ from typing import Any, NoReturn
 import saltpan
 from saltpan import housekeeping
 from saltpan._crew import NoLeader, is_first_task
+from saltpan._help import EPILOGS
 from saltpan._s3 import S3Path, located
 from saltpan.account import format_bytes
 
@@ -163,7 +165,9 @@ def _parser() -> argparse.ArgumentParser:
     save.add_argument(
         "--split", metavar="DIM=STEPS", type=_split, help="a numbered file for each so many steps"
     )
-    save.add_argument("--format", choices=("netcdf4", "classic", "zarr"), help="in place of that")
+    save.add_argument(
+        "--format", choices=("netcdf4", "classic", "zarr"), help="the format, whatever FILE ends in"
+    )
     save.add_argument(
         "--variables",
         metavar="A,B",
@@ -244,7 +248,10 @@ def _parser() -> argparse.ArgumentParser:
     purge.add_argument(
         "--leave-others", action="store_true", help="succeed even if such arrays are left"
     )
-    for command in commands.choices.values():
+    for name, command in commands.choices.items():
+        command.description = textwrap.fill(command.description or "", 96)
+        command.epilog = EPILOGS[name].strip()
+        command.formatter_class = argparse.RawDescriptionHelpFormatter
         command.add_argument("--pool", metavar="DIR", help="the default is $SALTPAN_POOL")
     for command in (load, fetch, cold, restore):
         command.add_argument("--jobs", type=int, default=4, help="how many parts to copy at once")

@@ -55,7 +55,11 @@ class Conflict(Refused, Unavailable):
 
 
 class NoSpace(Refused):
-    """A refusal for want of flash or quota. Delete something, then run the transaction again."""
+    """A refusal for want of flash or quota. Delete something, then run the transaction again.
+
+    Large writes that would not all fit take turns. They can all be refused if they wait for each
+    other, store nothing for 2 s, or take over a minute.
+    """
 
 
 class OutcomeUnknown(Error):

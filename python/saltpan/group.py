@@ -21,6 +21,12 @@ class Group(Node[_native.GroupInfo]):
 
     It can be shared between threads, and pickled.
 
+    A folder whose children have several owners is no dataset: opening or exporting it raises
+    `PermissionDenied`. A group's read and execute bits guard nothing. A shared group of another
+    user opens your new arrays only to a Unix group that you are in, and to the world no further
+    than your umask. Moving a group to another parent also takes owning it, or its own write bit if
+    it is not sticky.
+
     Attributes:
         name: Its name when it was opened.
     """

@@ -42,6 +42,21 @@ _attached: dict[str, Pool] = {}
 def connect(dir: str | os.PathLike[str] | None = None, node: int | None = None) -> Pool:
     """Connect to the node that this program is attached to.
 
+    This fails at once if the node is away. Later calls wait for it, until `SALTPAN_RESTART_WAIT`
+    seconds after it went, and then raise `Unavailable`; a load from a view waits as long, and then
+    gets SIGBUS. A transaction's end call does not wait. A program returns only to a node of its own
+    release.
+
+    A stop by SIGTERM or SIGINT is clean: commits under way get 3 s, and spilled arrays and written
+    views go to flash. After a crash, or if the flash has no room, those keep only the pages that
+    the program has in memory. The pool keeps the versions that an absent node's programs read for
+    five minutes, or 75 s if its process is known to have ended. It does not repair them meanwhile.
+    No view survives a rebuild of the directory.
+
+    Whoever runs the pool that a program is pointed to is its operator. The node learns the
+    program's user and groups as it connects. A set-user-id program takes no node from the
+    environment.
+
     Args:
         dir: The directory of a stand-in pool, to connect to that instead.
         node: Which of its stand-ins. The default is any that answers.
@@ -229,6 +244,9 @@ class Pool(Client):
         The copy shares its source's bytes, so it takes no flash until one of the two is written.
         Anyone who may read the source can make one, and owns it. It is no more open than the source
         or the umask allows. Scratch arrays are really copied, into arrays that are protected.
+
+        Its time depends on the source's map, and not on its size: over a second from about 300,000
+        pieces or 300 arrays. `saltpan cp --help` says what it costs in quota.
         """
         from saltpan.housekeeping._clone import clone  # That package is built on this module.
 
@@ -242,7 +260,11 @@ class Pool(Client):
     def chown(
         self, name: str, owner: int | str | None = None, group: int | str | None = None
     ) -> None:
-        """Change the owner of an array or a group, as only an operator may, or its Unix group."""
+        """Change the owner of an array or a group, as only an operator may, or its Unix group.
+
+        The next write then closes old versions that were not public to all whom the pool cannot
+        show to pass both the old permissions and the new.
+        """
         self._open_either(name).chown(owner, group)
 
     def _open_either(self, name: str) -> Array | Group:
@@ -303,6 +325,12 @@ class Pool(Client):
 
         With `batch`, a `Batch` or its id, the transaction is a part of that batch. So it is if
         one of the `ranges` is.
+
+        Locks are granted in the order asked for, except that a request which only other waiters
+        block overtakes them after a delay. Ctrl-C ends any wait. An overloaded directory makes a
+        begin wait its turn, for up to ten minutes. Each range takes 2 KiB of your share of the
+        node's memory, and each separate run that is written 4 KiB at the commit; a `batch` of
+        several transactions has no such limit.
         """
         for each in ranges:
             if not isinstance(each, Transaction):
@@ -329,6 +357,9 @@ class Pool(Client):
         Asking refuses one that is still open, which only its own user or an operator may do.
         It raises `NotFound` for one that was given up when the directory was rebuilt, and
         `OutcomeUnknown` for one that is among the `doubts`.
+
+        A read-only transaction counts as committed. Of a batch's part this says only whether it was
+        staged, and a part of an unsaved step raises `ValueError`.
         """
         return self._connection().outcome(id)
 
@@ -352,7 +383,11 @@ class Pool(Client):
         self._connection().change(json.dumps(change))
 
     def snapshot(self, prefix: str = "") -> Snapshot:
-        """Fix all that is at `prefix` at its newest version, while the result is kept."""
+        """Fix all that is at `prefix` at its newest version, while the result is kept.
+
+        It must fit your share of the node: about 98,000 arrays at 256 MiB, and 390,000 from 1 GiB
+        up. For more, use `create_snapshot`.
+        """
         return self._pin(prefix, _all_arrays)
 
     def _snapshot(self, prefix: str, is_wanted: Callable[[_native.ArrayInfo], bool]) -> Snapshot:

@@ -1,4 +1,32 @@
-"""The ranks of one job: their collective calls, and steps that outlive nodes. See docs/jobs.md."""
+"""The ranks of one job: their collective calls, and steps that outlive nodes. See docs/jobs.md.
+
+**What a restartable job may do with files.** A rank's script and children are under the same rules
+as the rank. A script may append to a log that no step writes, or run `SALTPAN_REPEATABLE=1 sh -c
+'COMMAND > FILE'`. What an uncommitted step printed to a pipe, a terminal or the scheduler's output
+is printed again.
+
+**What a restart undoes.** Before a step, or the code after the last loop, changes a file, the
+preloaded library saves what is needed. A call fails, and changes nothing, if there is no room for
+that. Nothing is saved or undone in `repeatable`.
+
+- A new file, link or folder is taken away, and an append is cut back.
+- A file that was removed, renamed or replaced is put back, from a hard link or a copy.
+- One that was emptied, written in place or mapped shared is put back from a copy.
+- A write through a link is undone in the file that the link leads to.
+- Modes and groups are put back. Owners, ACLs and times are not.
+- A step cannot move a folder that it has not made. Move its files.
+
+The undo log is in the folder where the job starts, or in `$HOME` if that is read-only. Rank 0
+undoes the files, and a rank that was only paused can still write to one afterwards. An output that
+something else has replaced by one as long is not noticed. A rank follows the lengths of its latest
+128 outputs, 65,536 looks for files before a loop, and 32 MiB of calls in a step.
+
+Libraries' own files are exempt, and so are never undone: those in system folders, the hidden
+folders of `$HOME`, `.git`, `.cache`, `.config`, Python's packages, MPI's session folders, and the
+caches that `XDG_CACHE_HOME`, `MPLCONFIGDIR`, `NUMBA_CACHE_DIR` and the like name.
+
+**Trust.** Any process of the same user can join a team, and ranks unpickle what the others send.
+"""
 
 from __future__ import annotations
 
@@ -167,6 +195,14 @@ class Team:
         the loop in any other way aborts the step, and the job then fails. In a notebook or at a
         prompt, a team of one goes on instead, with the state that it had at the last save.
 
+        The steps between two saves are one batch. They see no array that is newer than the last
+        save, and not the length of one that they have appended to. A worker that is given
+        `Step.batch` must then run on a node that has a rank. Any other process that no rank has
+        started, such as a worker of a standing Dask cluster, sees the last save. Two ranks that
+        each have a range open, and begin the other's, wait until their `timeout`. A step saves
+        early once the ranges that were written since the last save number more than 32 for each MiB
+        of a node's memory.
+
         Args:
             count: The number of steps.
             save_every: Save only every so many steps, or with a time such as `"60s"`, the first
@@ -205,6 +241,8 @@ class Team:
         This exempts timers, caches, work buffers, and pools of workers that keep nothing. A name
         stands for every variable or attribute that is so called: `"self.elapsed"` and `"elapsed"`
         mean the same. Call it before the loop.
+
+        The name `"stdin"` lets a step read standard input.
         """
         if not all(isinstance(name, str) for name in names):
             raise TypeError('give the variables\' names, as in team.transient("elapsed")')
@@ -348,6 +386,8 @@ class Step:
 
         `saltpan job NAME --log` prints the lines, by step and then by rank. A job that neither
         `saltpan run` nor Slurm has started prints them as each step commits.
+
+        A rank may log 1 MiB in a step, and a job 1 GiB.
         """
         if self._finish is None:
             raise ValueError(f"step {self.number} has ended")

@@ -11,6 +11,10 @@
  * happened and what to do. A failed call leaves its outputs alone. Any output pointer that does
  * not receive a handle may be NULL. Handles may be shared between threads, but not across fork.
  * Arrays are in C order, and a "row" is one step along axis 0.
+ *
+ * A forked child can read its parent's views as they were at the fork, and a store to one raises
+ * SIGSEGV. A program may close all its descriptors: its views and open transactions go on working.
+ * The API reference has the environment variables, and the rules for spilling and memory calls.
  */
 #ifndef SALTPAN_H
 #define SALTPAN_H
@@ -141,7 +145,9 @@ saltpan_status saltpan_set_attr_text(saltpan_pool *pool, const char *name, const
 
 /* Gives an attribute as JSON, with a zero at its end, and its length without that. If `room_bytes`
  * is 0 it gives only the length. Too little room is SALTPAN_BAD_VALUE. Numbers that JSON lacks are
- * spelled NaN, Infinity and -Infinity, which saltpan_set_attr takes too. */
+ * spelled NaN, Infinity and -Infinity, which saltpan_set_attr takes too. A float32 has the digits
+ * of its exact value. A NumPy value that is no number, row of numbers or string, such as a date or
+ * a matrix, is an object with the key "$numpy". */
 saltpan_status saltpan_get_attr(saltpan_pool *pool, const char *name, const char *key, char *json,
                                 size_t room_bytes, size_t *length);
 

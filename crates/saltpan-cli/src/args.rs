@@ -1,4 +1,4 @@
-//! The command line. The comments here are its help.
+//! The command line. The comments here are its help, and `--help` adds the texts in `../help`.
 
 use std::ffi::OsString;
 use std::path::PathBuf;
@@ -59,10 +59,12 @@ impl Args {
 #[derive(Subcommand)]
 pub enum Command {
     /// Start stand-in nodes on this machine, and return once commits work
+    #[command(after_long_help = include_str!("../help/up.txt"))]
     Up(UpArgs),
     /// Stop the stand-in nodes. Data stays
     Down,
     /// Become a program whose views work in system calls and MPI, and whose large allocations spill
+    #[command(after_long_help = include_str!("../help/exec.txt"))]
     Exec {
         /// Attach it to this stand-in node, inside its memory cap
         #[arg(long, value_name = "K", value_parser = node_id)]
@@ -75,6 +77,7 @@ pub enum Command {
         command: Vec<OsString>,
     },
     /// Run a job of many ranks, and see it through crashes and drains
+    #[command(after_long_help = include_str!("../help/run.txt"))]
     Run(RunArgs),
     /// For `saltpan run --mpi`: be one task of the MPI launcher
     #[command(hide = true)]
@@ -95,6 +98,7 @@ pub enum Command {
         libs: bool,
     },
     /// Show the pool's health
+    #[command(after_long_help = include_str!("../help/status.txt"))]
     Status {
         /// Print every metric, as JSON
         #[arg(long)]
@@ -103,10 +107,13 @@ pub enum Command {
     /// Check that this machine's node answers and reaches the directory, and name its process
     Ping,
     /// Report what a job read and wrote, where it waited and what would help; or list your jobs
+    #[command(after_long_help = include_str!("../help/job.txt"))]
     Job(JobArgs),
     /// Show what has been written to each drive over its life, and for whom
+    #[command(after_long_help = include_str!("../help/wear.txt"))]
     Wear,
     /// Watch nodes, tiers, traffic, repair and locks, live
+    #[command(after_long_help = include_str!("../help/top.txt"))]
     Top,
     /// List who holds or waits for which range
     Locks {
@@ -114,11 +121,13 @@ pub enum Command {
         prefix: Option<String>,
     },
     /// Break a transaction's locks by refusing it. For operators, and for its own user
+    #[command(after_long_help = include_str!("../help/unlock.txt"))]
     Unlock {
         /// Its id, from `saltpan locks`
         id: TxnId,
     },
     /// Check this machine and its peers, and say how to fix what is wrong
+    #[command(after_long_help = include_str!("../help/doctor.txt"))]
     Doctor {
         /// A real node's configuration [default: /etc/saltpan/node.toml, if it exists]
         #[arg(long, value_name = "FILE")]
@@ -127,10 +136,13 @@ pub enum Command {
     #[command(flatten)]
     Catalog(CatalogCommand),
     /// List the latest commits to an array or a group: who, when, which job and how much
+    #[command(after_long_help = include_str!("../help/log.txt"))]
     Log(LogArgs),
     /// Show which nodes hold an array, so that a job can run beside its data
+    #[command(after_long_help = include_str!("../help/locate.txt"))]
     Locate(LocateArgs),
     /// Show the pool as read-only netCDF and .npy files
+    #[command(after_long_help = include_str!("../help/mount.txt"))]
     Mount(MountArgs),
     /// End a mount
     Unmount {
@@ -138,6 +150,7 @@ pub enum Command {
         dir: PathBuf,
     },
     /// Serve a dataset read-only as Zarr over HTTP
+    #[command(after_long_help = include_str!("../help/serve.txt"))]
     Serve(ServeArgs),
     /// Load netCDF files or Zarr stores: import FILE... NAME [--along DIM]
     Import(Delegated),
@@ -164,10 +177,13 @@ pub enum Command {
     /// Measure the pool: on its main job, the campaign, and at scale
     Bench(Delegated),
     /// Return once a node can be switched off with no loss of protection, and no harm to a program
+    #[command(after_long_help = include_str!("../help/drain.txt"))]
     Drain(DrainArgs),
     /// Say that nodes will be back, so that their shards are not repaired meanwhile
+    #[command(after_long_help = include_str!("../help/hold.txt"))]
     Hold(HoldArgs),
     /// Rotate the pool's key while it runs
+    #[command(after_long_help = include_str!("../help/key.txt"))]
     Key(KeyArgs),
     /// Found a pool of real machines: run once, on the first of them
     Init {
@@ -182,6 +198,7 @@ pub enum Command {
         config: PathBuf,
     },
     /// Record a stopped node's new address. It is refused at any other
+    #[command(after_long_help = include_str!("../help/move-node.txt"))]
     MoveNode {
         /// The node
         #[arg(value_name = "K", value_parser = node_id)]
@@ -190,18 +207,22 @@ pub enum Command {
         address: String,
     },
     /// Give a stopped pool, or a copy of one, new addresses: run on each of its machines
+    #[command(after_long_help = include_str!("../help/renumber.txt"))]
     Renumber(RenumberArgs),
     /// Let a directory that has stopped go on. `saltpan status` says when it waits for this
+    #[command(after_long_help = include_str!("../help/resume.txt"))]
     Resume {
         /// Go on without these voters, whose old logs never vote again
         #[arg(long, value_name = "K", value_parser = node_id, num_args = 1.., value_delimiter = ',')]
         lost: Vec<NodeId>,
     },
     /// Finalize a rolling upgrade, or convert a stopped pool from before 0.4. Either may be repeated
+    #[command(after_long_help = include_str!("../help/upgrade.txt"))]
     Upgrade(UpgradeArgs),
     /// The last resort when most voters are lost for good: go on from the best survivor
     RebuildDirectory(RebuildArgs),
     /// After a forced recovery: show what is in doubt, accept it, and keep or undo changes
+    #[command(after_long_help = include_str!("../help/doubts.txt"))]
     Doubts {
         #[command(subcommand)]
         command: Option<DoubtsCommand>,

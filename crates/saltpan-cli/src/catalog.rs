@@ -49,6 +49,7 @@ pub enum CatalogCommand {
         to: String,
     },
     /// Delete arrays and empty groups
+    #[command(after_long_help = include_str!("../help/rm.txt"))]
     Rm {
         /// Also all that is in each group
         #[arg(short, long)]
@@ -83,6 +84,7 @@ pub enum CatalogCommand {
         names: Vec<String>,
     },
     /// Show what each user stores, or limit one user or Unix group
+    #[command(after_long_help = include_str!("../help/quota.txt"))]
     Quota {
         /// The name is a Unix group's: limit the arrays that have that group, whoever owns them
         #[arg(long, short, requires = "user")]
@@ -101,6 +103,7 @@ pub enum CatalogCommand {
 #[derive(Subcommand)]
 pub enum SnapshotCommand {
     /// Keep the newest version of the array PREFIX and of those under it
+    #[command(after_long_help = include_str!("../help/snapshot-create.txt"))]
     Create {
         /// What to call the snapshot
         name: String,
@@ -115,6 +118,7 @@ pub enum SnapshotCommand {
         name: String,
     },
     /// Have the pool take and delete snapshots by itself; or list or end such schedules
+    #[command(after_long_help = include_str!("../help/schedule.txt"))]
     Schedule(ScheduleArgs),
 }
 

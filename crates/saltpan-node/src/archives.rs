@@ -17,8 +17,11 @@ const MAX_NAME_BYTES: usize = 64;
 #[serde(deny_unknown_fields)]
 pub struct Archive {
     /// `file://` and an absolute path, or `s3://BUCKET/PREFIX`. Nothing in it is unescaped.
+    ///
+    /// Nodes follow no link below a folder. Any user may archive to one that has `.saltpan-POOL`.
     pub url: String,
-    /// The server, if it is not Amazon's.
+    /// The server, if it is not Amazon's. It is addressed in path style. Nodes follow no redirect
+    /// and use no proxy. They trust the system's certificates, or those in `SSL_CERT_FILE`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub endpoint: Option<String>,
     /// The default is `us-east-1`.
@@ -26,9 +29,16 @@ pub struct Archive {
     pub region: Option<String>,
     /// The absolute path of a file with the node's keys, which are kept apart since users may read
     /// the configuration. Without one, requests are not signed.
+    ///
+    /// It has `aws_access_key_id`, `aws_secret_access_key` and perhaps `aws_session_token`, and
+    /// other users must not be able to read it. A change takes effect within a second. Nodes take
+    /// no keys from the environment, or from a metadata service.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub credentials: Option<PathBuf>,
     /// The names or numbers of those who may use it, beside operators. `*` is everyone.
+    ///
+    /// They can read every object under the prefix through the pool, and need credentials of their
+    /// own to index the files.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub users: Vec<String>,
     /// Those of Unix groups whose members may.

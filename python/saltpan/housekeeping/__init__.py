@@ -1,4 +1,7 @@
-"""Copying, comparing and shortening datasets, going back to a snapshot, and backing up to files."""
+"""Copying, comparing and shortening datasets, going back to a snapshot, and backing up to files.
+
+Each function is also a command, whose `--help` has the finer rules: `saltpan restore --help`.
+"""
 
 from saltpan.housekeeping._backup import back_up
 from saltpan.housekeeping._clone import clone

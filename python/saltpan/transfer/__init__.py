@@ -1,6 +1,8 @@
 """Moving datasets between the pool and netCDF files or Zarr stores.
 
 Values are copied raw, in tiles, by a few threads, within a small share of the node's memory.
+
+Each function is also a command, whose `--help` has the finer rules: `saltpan import --help`.
 """
 
 import os

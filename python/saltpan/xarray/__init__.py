@@ -2,6 +2,32 @@
 
 ds = xarray.open_dataset("ocean", engine="saltpan", chunks={"time": 1})
 saltpan.xarray.write_dataset(ds - ds.mean("time"), "anomaly")
+
+**Dask's workers.** A worker whose node has lost only some links closes once a call fails, which
+takes a read about a minute. The last worker stays, and waits as any program does. If the node
+restarts, indexing and the tasks of `write_dataset` run again, but a task's own open `write` raises.
+`dask.array.store(result, array, lock=False)` commits each chunk by itself.
+
+**Tasks that run again.** Dask repeats a task if its worker or its result is lost, or for
+`retries=`. A repeat can skip on `NotRepeatable`, and go on, if its changes have keys, or the labels
+that they had before. A change that may be new raises `ValueError` instead, since its labels may
+come from a clock. A thread counts for every task that its worker is running. A worker that has
+imported saltpan marks its programs by `DASK_CLIENT_NAME`; one that loses the mark, as by `ssh` or
+`env -i`, is known only while it descends from that worker.
+
+**Tasks that are given up.** One that freezes just after the scheduler has answered it may wake
+later. Then:
+
+- An assignment, a `write`, an `update` or a region has held its locks, so later writers have
+  waited, and their values stay. `saltpan unlock` refuses it.
+- A deletion, truncation, move, restore, purge, `mode="w"`, or change of attributes or permissions
+  is refused if what it would destroy has changed.
+- An append, or a batch's commit, is refused if a task of that cluster has made one since.
+- A new array, group or snapshot is made.
+
+A task that is still wanted tries five times, and then raises `Refused`, so delete or replace in the
+client whatever others keep writing. On a healthy worker a task runs to its end even if it is
+cancelled, though those of `write_dataset` then send no commit.
 """
 
 from __future__ import annotations
@@ -64,6 +90,22 @@ def write_dataset(
 
     The write is one commit: new variables, attributes, and changes to stored variables, appended
     rows included, appear together or not at all. Appends to one dataset take turns.
+
+    Only attributes that CF defines, and that both sides have, are compared. A new variable is
+    rounded to whole numbers only if this call's `encoding` asks for that. A ragged array's counts
+    and its samples need an append each. A write that changes stored values, and also names or
+    attributes, can have about 60,000 separate pieces.
+
+    A variable that is rewritten or replaced keeps its permissions, but a colleague's replacement is
+    theirs. A new one is readable by nobody to whom the dataset's others are closed. Programs must
+    open a rewritten variable again. After `template`, integers with no `_FillValue` read as 0 until
+    they are written.
+
+    A delayed write of stored variables is one task, which locks their regions. That of new
+    variables has a task for each chunk. Those are hidden until the commit, and count against your
+    quota. The chunks of a failed computation go when the next ends or needs the room, or after an
+    idle day. From 23 hours after the call, a delayed write raises if it could double or revert
+    anything.
 
     Args:
         dataset: What to write. A `DataArray` becomes a variable of its name, with its coordinates.

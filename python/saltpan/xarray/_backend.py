@@ -78,6 +78,12 @@ class SaltpanBackendEntrypoint(BackendEntrypoint):
 
     Without `group=`, a dataset has every array under the name, and the variables and dimensions of
     a group have names such as `forecast/temp`. With it, a dataset has only that group's variables.
+
+    `xarray.open_mfdataset` takes names but no pattern, and `parallel=True` only with threads.
+
+    With flox, a group-by makes several temporaries of the variable's size. Beyond memory,
+    `xr.set_options(use_flox=False)` reads one group at a time, and is quicker. Use a recent xarray:
+    with 2025.1, a lazy `transpose` takes 40 times the variable's memory.
     """
 
     description = "Open the arrays under a name in a saltpan pool"

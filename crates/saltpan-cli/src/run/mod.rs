@@ -49,11 +49,6 @@ const CONTACT_LIMIT: Duration = Duration::from_secs(60);
 const EXIT_GRACE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
-  saltpan run --ranks 8 -- python diffusion.py
-  saltpan run --ranks 8 --restartable --restart-every 1 -- python diffusion.py
-  saltpan run --ranks 8 --restartable --mpi -- ./model
-  srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 saltpan run --restartable --ranks 1024 -- ./model")]
 pub struct RunArgs {
     /// How many processes the job has, on all nodes together
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_RANKS)))]
