@@ -183,9 +183,9 @@ $(VENV)/lowest/locked: requirements-lowest.lock | $(VENV)
 	$(VENV)/lowest/bin/pip install --quiet --requirement $<
 	touch $@
 
-# The documentation site, into out/site. A broken link fails it.
-docs: $(VENV)/site/locked
-	PATH="$(abspath $(VENV))/site/bin:$$PATH" NO_MKDOCS_2_WARNING=1 mkdocs build
+# The documentation site, into out/site. A broken link fails it. It asks the command for its help.
+docs: install $(VENV)/site/locked
+	PATH="$(abspath $(VENV))/site/bin:$(abspath $(BIN)):$$PATH" NO_MKDOCS_2_WARNING=1 mkdocs build
 
 $(VENV)/site/locked: docs/site/requirements.txt | $(VENV)
 	$(PYTHON) -m venv $(VENV)/site

@@ -71,6 +71,8 @@ nav:
       - bench/README.md
   - Reference:
       - docs/api.md
+      - Commands: crates/saltpan-cli/help/index.md
+      - Settings: crates/saltpan-node/src/config.rs.md
   - For developers:
       - docs/design.md
       - docs/architecture.md

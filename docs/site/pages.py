@@ -9,6 +9,7 @@ import re
 from pathlib import Path
 
 import promise_index
+import reference
 from mkdocs.structure.files import File
 
 ROOT = Path(__file__).parents[2]
@@ -18,6 +19,12 @@ UNSEARCHED = "---\nsearch: {exclude: true}\n---\n"
 # The journal is history. It should not hide the manuals.
 SEARCHED_LAST = "---\nsearch: {boost: 0.2}\n---\n"
 MOST_SHOWN_BYTES = 200_000
+# The site shows what is generated from these, in their place.
+GENERATED = {
+    promise_index.SOURCE: promise_index.page,
+    reference.COMMANDS: reference.commands,
+    reference.SETTINGS: reference.settings,
+}
 
 
 def on_files(files, config):
@@ -59,8 +66,8 @@ def _address(name):
 
 def _page(name):
     path = ROOT / name
-    if name == promise_index.SOURCE:
-        return promise_index.page()
+    if name in GENERATED:
+        return GENERATED[name]()
     if (path / "README.md").exists():
         return _page(f"{name}/README.md")
     if path.is_dir():

@@ -123,7 +123,9 @@ def test_every_command_and_option_exists(page):
             verb = words[:3]
         usage = subprocess.check_output([COMMAND, *verb, "--help"], text=True)
         options = {word.partition("=")[0] for word in words if word.startswith("--")}
-        assert options <= set(re.findall(r"--[\w-]+", usage)), command
+        # The prose at the end of the help names other commands' options too.
+        listed = " ".join(re.findall(r"(?m)^ +-\S.*?(?=  |$)", usage))
+        assert options <= set(re.findall(r"--[\w-]+", listed)), command
 
 
 def code_of(page):
