@@ -17,4 +17,7 @@
 | How to run each benchmark (4,300) | `bench/README.md` |
 | Figures of earlier commits (6,800) | [results-before-0.4](results-before-0.4.md) |
 
-The last four were moved and not shortened, so about half of the cut is a move. The old pages are at `994d467d`.
+A second pass compared the old pages with the new ones, fact by fact. About 8,500 words that had no home went to the docstrings, to `crates/saltpan-cli/help`, to `python/saltpan/_help.py` and to the settings' comments.
+Five facts whose absence could cost data went back into the manual. The site asks the installed command for its help, since parsing clap's attributes would be a second parser to keep right.
+
+The last four rows were moved and not shortened, so about half of the cut is a move. The old pages are at `994d467d`.
