@@ -52,8 +52,8 @@ def test_a_colleagues_own_array_brings_in_no_private_coordinate(stand_ins, pool,
         assert root_of(server)[0] == {"bait"}
 
 
-@pytest.mark.open_bug("SRV20")
 def test_a_colleague_cannot_move_a_private_array_into_the_store(stand_ins, pool, second_user):
+    """SRV20."""
     for name in "ocean", "ocean/pub":
         pool.create_group(name, mode=0o777)
     pool.create("ocean/secret", 3, mode=0o600)
@@ -61,3 +61,74 @@ def test_a_colleague_cannot_move_a_private_array_into_the_store(stand_ins, pool,
     with served(stand_ins, "ocean/pub") as server:
         stand_ins.run(0, "pool.rename({'ocean/secret': 'ocean/pub/secret'})", uid=second_user)
         assert root_of(server)[0] == {"sst"}
+        assert f"ocean/pub/secret (user {second_user} moved it there" in root_of(server)[1]
+        assert get(f"{server.newest()}/secret/c/0")[0] == 400
+        pool.rename({"ocean/pub/secret": "ocean/pub/secret"})
+        assert root_of(server) == ({"sst", "secret"}, None)
+
+
+MOVES = {
+    "a group into it": ("ocean/pub", [{"ocean/own": "ocean/pub/own"}]),
+    "a group in its place": ("ocean/pub", [{"ocean/pub": "ocean/x", "ocean/own": "ocean/pub"}]),
+    "a group above it": ("ocean/pub/in", [{"ocean/pub": "ocean/x"}, {"ocean/own": "ocean/pub"}]),
+    "through a group of their own": (
+        "ocean/pub",
+        [{"ocean/own/in/v": "ocean/new/v"}, {"ocean/new": "ocean/pub/new"}],
+    ),
+}
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o640, 0o644])
+@pytest.mark.parametrize("move", MOVES)
+def test_what_a_colleague_moves_is_served_only_if_they_may_read_it(
+    stand_ins, pool, second_user, move, mode
+):
+    """SRV20."""
+    for name in "ocean", "ocean/pub", "ocean/pub/in", "ocean/own", "ocean/own/in":
+        pool.create_group(name, mode=0o777)
+    pool.create("ocean/pub/in/v", 3, mode=0o644)
+    pool.create("ocean/own/in/v", 3, mode=mode, attrs={"secret": 1})
+    name, renames = MOVES[move]
+    with served(stand_ins, name) as server:
+        stand_ins.run(0, f"[*map(pool.rename, {renames})]", uid=second_user)
+        with served(stand_ins, name) as later:
+            for each in server, later:
+                assert (b'"secret"' in get(f"{each.newest()}/zarr.json")[1]) == (mode == 0o644)
+
+
+def test_a_private_array_that_a_colleague_puts_in_a_served_ones_place_is_refused(
+    stand_ins, pool, second_user
+):
+    """SRV20."""
+    pool.create_group("ocean", mode=0o777)
+    pool.create("ocean/sst", 3)
+    pool.create("ocean/secret", 3, mode=0o600)
+    with served(stand_ins, "ocean/sst") as server:
+        code = "pool.rename({'ocean/sst': 'ocean/x', 'ocean/secret': 'ocean/sst'})"
+        stand_ins.run(0, code, uid=second_user)
+        status, body = get(server.latest)
+        assert (status, b"moved it there" in body) == (592, True)
+
+
+def test_private_arrays_that_their_owner_has_placed_are_served(stand_ins, pool, second_user):
+    pool.create_group("ocean", mode=0o777)
+    pool.create("ocean/moved", 3, mode=0o600)
+    code = "pool.create_group('ocean/new', mode=0o777); pool.rename({'ocean/new': 'ocean/pub'})"
+    stand_ins.run(0, code, uid=second_user)
+    pool.create("ocean/pub/made", 3, mode=0o600)
+    pool.rename({"ocean/moved": "ocean/pub/moved"})
+    with served(stand_ins, "ocean/pub") as server:
+        assert root_of(server) == ({"made", "moved"}, None)
+
+
+def test_an_array_that_a_colleague_moves_in_brings_no_private_coordinate(
+    stand_ins, pool, second_user
+):
+    """SRV20."""
+    for name in "ocean", "ocean/pub":
+        pool.create_group(name, mode=0o777)
+    pool.create("ocean/secret", 3, dims=["secret"], mode=0o600)
+    pool.create("ocean/bait", 3, dims=["secret"], mode=0o644)
+    with served(stand_ins, "ocean/pub") as server:
+        stand_ins.run(0, "pool.rename({'ocean/bait': 'ocean/pub/bait'})", uid=second_user)
+        assert root_of(server)[0] == {"bait"}

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use saltpan_proto::team::is_job_record;
-use saltpan_proto::{Access, ArrayId, STAGING_PREFIX, STICKY, Version};
+use saltpan_proto::{Access, ArrayId, Mover, Placement, STAGING_PREFIX, STICKY, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::LEVEL_STEPS;
@@ -33,6 +33,15 @@ pub(crate) struct Node {
     /// When it last left a hidden name by a move of its own. See [`Tree::published_at`].
     published_at: Version,
     pub group: Option<GroupState>,
+    /// Who last moved it. See [`Placement::mover`].
+    #[serde(default)]
+    mover: Option<Mover>,
+}
+
+impl Node {
+    pub fn placement(&self) -> Placement {
+        Placement { at: self.placed_at, mover: self.mover }
+    }
 }
 
 /// What a group knows of all that is under it.
@@ -323,9 +332,9 @@ impl Tree {
 
     /// Adds a node that has no parent yet.
     pub fn insert(&mut self, id: ArrayId, name: &str, is_group: bool) {
-        let (placed_at, published_at) = Default::default();
+        let (placed_at, published_at, mover) = Default::default();
         let (leaf, group) = (name.into(), is_group.then(GroupState::default));
-        let node = Node { parent: None, leaf, position: 0, placed_at, published_at, group };
+        let node = Node { parent: None, leaf, position: 0, placed_at, published_at, group, mover };
         self.nodes.insert(id, node);
         self.arrays += u64::from(!is_group);
     }
@@ -398,6 +407,10 @@ impl Tree {
 
     pub fn set_published_at(&mut self, id: ArrayId, version: Version) {
         self.nodes.get_mut(&id).into_iter().for_each(|node| node.published_at = version);
+    }
+
+    pub fn set_mover(&mut self, id: ArrayId, mover: Option<Mover>) {
+        self.nodes.get_mut(&id).into_iter().for_each(|node| node.mover = mover);
     }
 
     pub fn group_mut(&mut self, id: ArrayId) -> Option<&mut GroupState> {

@@ -9,6 +9,7 @@ mod dtype;
 mod layout;
 mod members;
 mod mount;
+mod movers;
 mod npy;
 mod paths;
 mod shared_pin;

@@ -1,10 +1,13 @@
 //! Which arrays a file shows.
 
+use std::cell::LazyCell;
+
 use saltpan_client::{Access, ArrayInfo, Error, GroupInfo, Listing, Result};
 use serde_json::Value;
 
 use crate::axes::last_part;
 use crate::classic::Declared;
+use crate::movers::Movers;
 use crate::paths::{join, parent};
 
 /// Whether a listing's lengths are of one version. They are once it has been pinned.
@@ -73,6 +76,7 @@ impl<'a> Members<'a> {
         readers: Readers,
     ) {
         let (mut axes, variables) = (Vec::new(), self.arrays.clone());
+        let movers = LazyCell::new(|| Movers::of(tree));
         for ArrayInfo { spec, .. } in &self.arrays {
             for (dim, &length) in spec.dims.iter().flatten().zip(&spec.shape) {
                 if axes.iter().all(|(other, _)| other != dim) && !self.has(dim) {
@@ -99,9 +103,10 @@ impl<'a> Members<'a> {
                 let mut along = variables
                     .iter()
                     .filter(|it| it.spec.dims.iter().flatten().any(|it| *it == dim));
-                if readers == Readers::Own || along.any(|it| may_bring_in(it.access, found.access))
+                if readers == Readers::Own
+                    || along.any(|it| may_bring_in(&movers, it, found.access))
                 {
-                    self.add_coordinate(tree, home, found);
+                    self.add_coordinate((tree, &movers), home, found);
                 } else {
                     self.withheld.push(found);
                 }
@@ -109,13 +114,18 @@ impl<'a> Members<'a> {
         }
     }
 
-    fn add_coordinate(&mut self, tree: &'a Listing, home: &GroupInfo, coordinate: &'a ArrayInfo) {
+    fn add_coordinate(
+        &mut self,
+        (tree, movers): (&'a Listing, &Movers<'_>),
+        home: &GroupInfo,
+        coordinate: &'a ArrayInfo,
+    ) {
         let attrs: Value = serde_json::from_str(&coordinate.spec.attrs).unwrap_or_default();
         self.arrays.push(coordinate);
         for name in ["bounds", "climatology"].into_iter().filter_map(|key| attrs[key].as_str()) {
             let is_new = !name.contains('/') && !self.has(name);
             match tree.array(&join(&home.name, name)).filter(|_| is_new) {
-                Some(it) if may_bring_in(coordinate.access, it.access) => self.arrays.push(it),
+                Some(it) if may_bring_in(movers, coordinate, it.access) => self.arrays.push(it),
                 found => self.withheld.extend(found),
             }
         }
@@ -127,14 +137,18 @@ impl<'a> Members<'a> {
 }
 
 /// Whether an array's dimensions or attributes may bring in one from outside the group. Whoever can
-/// change them could name any, so each of those users must be able to read the one that is `named`.
-fn may_bring_in(naming: Access, named: Access) -> bool {
+/// change them, or has moved the array, could name any. So each of those users must be able to read the
+/// one that is `named`.
+fn may_bring_in(movers: &Movers<'_>, array: &ArrayInfo, named: Access) -> bool {
+    let naming = array.access;
     let is_public = named.mode & 0o044 == 0o044;
     let group_reads = is_public || (naming.group == named.group && named.mode & 0o040 != 0);
     // An owner is in their array's Unix group, unless an operator has chosen otherwise.
     let trusted = [0, rustix::process::geteuid().as_raw(), named.owner];
     let is_for_trusted = trusted.contains(&naming.owner) && naming.mode & 0o020 == 0;
-    (group_reads || is_for_trusted) && (is_public || naming.mode & 0o002 == 0)
+    (group_reads || is_for_trusted)
+        && (is_public || naming.mode & 0o002 == 0)
+        && movers.stranger(array, named).is_none()
 }
 
 /// Fails if the `owners` of a group's children share only a folder.

@@ -285,6 +285,9 @@ pub struct ArrayInfo {
     /// How many of its external bytes the pool has archived. Not given for a range.
     #[serde(default)]
     pub archived_bytes: u64,
+    /// How it came to be in its group. Not given for a range.
+    #[serde(default)]
+    pub placement: crate::Placement,
 }
 
 /// A named version of every array and group under a prefix, kept until it is deleted.

@@ -2,10 +2,42 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Access, ArrayId, Version};
+use crate::{Access, ArrayId, User, Version};
 
 /// The bit of a group's mode that lets only a child's owner remove or rename it, as in `/tmp`.
 pub const STICKY: u16 = 0o1000;
+
+/// How an array or a group got its parent and the last part of its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// When it did.
+    pub at: Version,
+    /// None if it was made there, or an operator moved it.
+    pub mover: Option<Mover>,
+}
+
+/// A user who has moved an array or a group. That needs no right to read what is moved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mover {
+    /// The user id.
+    pub uid: u32,
+    /// The Unix group of what was moved, if the user was in it. Their other groups are not recorded.
+    pub gid: Option<u32>,
+}
+
+impl Mover {
+    /// None for an operator.
+    pub fn of(user: &User, moved: Access) -> Option<Self> {
+        let gid = user.gids.contains(&moved.group).then_some(moved.group);
+        (!user.operator).then_some(Self { uid: user.uid, gid })
+    }
+
+    /// Whether this much shows that the user may read an array, or could allow themselves to.
+    pub fn may_read(self, array: Access) -> bool {
+        let needed = if self.gid == Some(array.group) { 0o040 } else { 0o044 };
+        self.uid == array.owner || array.mode & needed == needed
+    }
+}
 
 /// A group at one version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +63,9 @@ pub struct GroupInfo {
     pub unsettled: bool,
     /// An upgrade could not tell whether the snapshot was taken of this whole group.
     pub uncertain: bool,
+    /// How it came to be in its parent.
+    #[serde(default)]
+    pub placement: Placement,
 }
 
 impl GroupInfo {

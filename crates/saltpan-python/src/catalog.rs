@@ -40,6 +40,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             external_bytes,
             shared_bytes,
             archived_bytes,
+            ..
         } = info;
         Self {
             id: id.0,

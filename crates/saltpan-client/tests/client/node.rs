@@ -399,6 +399,7 @@ fn open(intent: &Intent) -> Opened {
             external_bytes: 0,
             shared_bytes: 0,
             archived_bytes: 0,
+            placement: Default::default(),
             modified_s: 0,
             position: 0,
         },

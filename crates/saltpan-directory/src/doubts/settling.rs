@@ -227,6 +227,7 @@ impl Directory {
                 external_bytes: 0,
                 shared_bytes: 0,
                 archived_bytes: 0,
+                placement: Default::default(),
             },
         );
     }

@@ -323,6 +323,7 @@ fn open(arrays: &Arrays, array: &Array, epoch: Epoch, intent: &Intent) -> Result
         external_bytes: 0,
         shared_bytes: 0,
         archived_bytes: 0,
+        placement: Default::default(),
     };
     Ok(Opened { array, selection, shape, last_change })
 }

@@ -158,6 +158,7 @@ impl Named<'_> {
             external_bytes,
             shared_bytes: self.record.shared_bytes(),
             archived_bytes: self.record.archived_bytes(),
+            placement: self.visit.node.placement(),
         }
     }
 
@@ -173,6 +174,7 @@ impl Named<'_> {
             modified_s: self.record.modified_s,
             unsettled: self.visit.node.group.is_some_and(|it| it.is_unsettled),
             uncertain: false,
+            placement: self.visit.node.placement(),
             name: self.visit.name,
         }
     }

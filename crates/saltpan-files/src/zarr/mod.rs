@@ -110,9 +110,7 @@ impl ZarrStore {
         let withheld = RefCell::new(Vec::new());
         let choose = |listed: &Listing| {
             let folders = folders(listed, name, Lengths::Unknown)?;
-            withheld.replace(
-                folders.iter().flat_map(|it| &it.withheld).map(|it| why_withheld(it)).collect(),
-            );
+            withheld.replace(folders.iter().flat_map(|it| &it.withheld).cloned().collect());
             let arrays = folders.iter().flat_map(|it| &it.arrays).map(|&(_, array)| array.clone());
             let mut arrays = Vec::from_iter(arrays);
             arrays.sort_by(|one, other| one.spec.name.cmp(&other.spec.name));
@@ -207,11 +205,6 @@ impl ZarrStore {
             }
         })
     }
-}
-
-fn why_withheld(array: &ArrayInfo) -> String {
-    let name = &array.spec.name;
-    format!("{name} (it lies outside, and is closed to some who may change what names it)")
 }
 
 impl Contents {

@@ -7,6 +7,7 @@ use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 use super::documents::NAMES;
 use crate::axes::last_part;
 use crate::members::{Lengths, Members, Readers, check_is_dataset};
+use crate::movers::Movers;
 use crate::paths::{join, parent};
 
 /// A group of the store.
@@ -17,8 +18,8 @@ pub(super) struct Folder<'a> {
     pub(super) group: Option<&'a GroupInfo>,
     /// Each with its path, in the dataset's order.
     pub(super) arrays: Vec<(String, &'a ArrayInfo)>,
-    /// See [`Members::withheld`].
-    pub(super) withheld: Vec<&'a ArrayInfo>,
+    /// The arrays that a holder of the token may not have, each with the reason.
+    pub(super) withheld: Vec<String>,
 }
 
 /// The groups at and under a name, each after its parent. The root has the coordinates that it inherits.
@@ -39,11 +40,27 @@ pub(super) fn folders<'a>(
     tree.arrays.iter().for_each(|it| arrays_in.entry(parent(&it.spec.name)).or_default().push(it));
     tree.groups.iter().for_each(|it| groups_in.entry(parent(&it.name)).or_default().push(it));
     let (mut waiting, mut folders) = (vec![(String::new(), root)], Vec::new());
-    while let Some((path, Members { group, arrays, withheld })) = waiting.pop() {
+    let movers = Movers::of(tree);
+    while let Some((path, Members { group, mut arrays, withheld })) = waiting.pop() {
+        let mut withheld = Vec::from_iter(withheld.into_iter().map(|it| {
+            let name = &it.spec.name;
+            format!("{name} (it lies outside, and is closed to some who may change what names it)")
+        }));
         let groups = group.and_then(|it| groups_in.remove(it.name.as_str())).unwrap_or_default();
         if let Some(group) = group.filter(|_| !path.is_empty()) {
             let owners = arrays.iter().map(|it| it.access.owner);
             check_is_dataset(group, owners.chain(groups.iter().map(|it| it.access.owner)))?;
+        }
+        arrays.retain(|array| {
+            let Some(uid) = movers.stranger(array, array.access) else { return true };
+            let name = &array.spec.name;
+            withheld.push(format!(
+                "{name} (user {uid} moved it there, and may not read it; to serve it, move it yourself)"
+            ));
+            false
+        });
+        if let (None, [why]) = (group, &withheld[..]) {
+            return Err(Error::permission_denied(format!("cannot serve {why}")));
         }
         let names = groups.iter().map(|it| &it.name).chain(arrays.iter().map(|it| &it.spec.name));
         let parts = served_names(&Vec::from_iter(names.map(|it| last_part(it))));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use saltpan_proto::{ArrayId, Error, MAX_NAME_BYTES, Result, STAGING_PREFIX, check_name};
+use saltpan_proto::{ArrayId, Error, MAX_NAME_BYTES, Mover, Result, STAGING_PREFIX, check_name};
 
 use super::Draft;
 use crate::budget::{LEVEL_STEPS, VISIT_STEPS};
@@ -56,6 +56,7 @@ impl Draft<'_> {
             if inherits && !(replaces && self.hand_over_rewrite(id, to)?) {
                 self.inherit(id)?;
             }
+            self.plan.tree.set_mover(id, Mover::of(self.user, self.access(id)));
         }
         Ok(())
     }
