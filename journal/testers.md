@@ -92,8 +92,7 @@ Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JO
 
 Each was seen once, or comes from reading.
 
-- `python -m tests.record --seed 7131 --nodes 5 --seconds 40` at `a57466c0` broke promise 37: a view whose version was gone died after 89 s, not within 75. That fits the 90 s that a load waits if it began while its node was down.
-  Why the version was gone after a reboot of seconds is not known. A served version was once lost in outages of 7 s, too (SRV6).
+- A view's version was once gone after a reboot (`tests.record`, seed 7131), and a served one after outages of 7 s. [SRV6](bug-SRV6-versions-given-up-under-a-claim.md) has ways to that, now closed; neither run was kept, so they may have had another.
 - The simulation's seed 14000609, at `b2aa233e` with [one change](swapping-around-tiles.md), broke Progress: a leader whose disk turned slow gave way after 9 s, and a begin raised `Unavailable` just before.
 - `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
 - A threaded C program that forks was once killed for memory, on a node of 256 MiB under faults.

@@ -210,6 +210,10 @@ impl Directory {
             Some(array) if self.is_uncertain(array, version) => Err(Reason::NotKept.error(format!(
                 "the directory has been rebuilt or forced to resume, and may lack commits of version {version}; begin again"
             ))),
+            // No later state has it either, so its reader need not wait.
+            Some(array) if version <= self.version && array.epoch(version).is_none() => {
+                self.at(id, version).map_err(|gone| Reason::NotKept.error(gone.message))
+            }
             _ => self.at(id, version),
         }
     }

@@ -13,6 +13,33 @@ const HURRY_FOR: Duration = Duration::from_millis(500);
 const SHORT_OF_FLASH_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
+pub(crate) struct Claims {
+    under_way: AtomicU32,
+    has_ended_one: AtomicBool,
+}
+
+impl Claims {
+    /// Keep the result until the claim is granted or refused.
+    pub fn start(&self) -> impl Drop {
+        struct Claim<'a>(&'a Claims);
+        impl Drop for Claim<'_> {
+            fn drop(&mut self) {
+                self.0.has_ended_one.store(true, Ordering::SeqCst);
+                self.0.under_way.fetch_sub(1, Ordering::SeqCst);
+            }
+        }
+        self.under_way.fetch_add(1, Ordering::SeqCst);
+        Claim(self)
+    }
+
+    /// Whether any has been under way since the last call.
+    pub fn poll_active(&self) -> bool {
+        self.under_way.load(Ordering::SeqCst) > 0
+            || self.has_ended_one.swap(false, Ordering::SeqCst)
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct Lease {
     /// Set once the node has reported what it holds, and cleared when it learns that its incarnation ended.
     incarnation: watch::Sender<Option<Incarnation>>,
@@ -38,8 +65,8 @@ pub(crate) struct Lease {
     pub former_names: parking_lot::Mutex<BTreeMap<LockOwner, LockOwner>>,
     /// An earlier process left no handover, and its programs have not had time to return.
     pub awaits_programs: AtomicBool,
-    /// A program has come back for something that an earlier process had.
-    pub claims: Notify,
+    /// Programs' calls for something that an earlier process had.
+    pub claims: Claims,
     /// This process has left the next one views of shards on other nodes that were not committed.
     pub has_handed_over_writes: AtomicBool,
     /// The threads whose last locks are being freed in the background, once for each job.

@@ -36,6 +36,7 @@ pub(crate) async fn pin(
     PinRequest { user, pid, arrays, version, is_renewal }: PinRequest,
 ) -> Result<(Transaction, Vec<Option<PinnedArray>>)> {
     check_runs_programs(node)?;
+    let _claim = is_renewal.then(|| node.lease.claims.start());
     let announced = announce_reader(node);
     Job::wait_for_service(node).await?;
     let uid = user.uid;

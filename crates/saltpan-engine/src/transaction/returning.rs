@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use saltpan_proto::directory::{Answer, Applied, Command, LockOwner, Query};
 use saltpan_proto::share::Payer;
 use saltpan_proto::{Error, Reason, Result, TxnId, User};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::begin::{batch_of_job, retry};
 use super::outgoing::Outgoing;
@@ -25,6 +25,7 @@ use crate::node::Node;
 const AWAIT_CLAIM_FOR: Duration = Duration::from_secs(10);
 /// Anyone can make claims, so they keep old versions no longer than a silent node does.
 const AWAIT_PROGRAMS_FOR: Duration = Duration::from_secs(300);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A leader that does not answer will be replaced by one that keeps everything.
 const ANNOUNCE_WITHIN: Duration = Duration::from_secs(1);
 
@@ -46,16 +47,21 @@ impl ReturnedReaders {
 }
 
 /// Has the leader keep the last process's versions until its programs have had time to pin them again.
+///
+/// Only time in which they could have done so counts. That is a sum of short sleeps in service, and not a
+/// deadline, which would pass while this node is paused or cut off.
 pub(crate) fn await_programs(node: &Arc<Node>) {
     node.lease.awaits_programs.store(true, Ordering::SeqCst);
     let node_for_task = node.clone();
     node.host.spawn(async move {
-        node_for_task.lease.ready().await;
-        let claims = &node_for_task.lease.claims;
-        let last_claim =
-            async { while timeout(AWAIT_CLAIM_FOR, claims.notified()).await.is_ok() {} };
-        let _ = timeout(AWAIT_PROGRAMS_FOR, last_claim).await;
-        node_for_task.lease.awaits_programs.store(false, Ordering::SeqCst);
+        let (lease, mut waited, mut quiet) = (&node_for_task.lease, Duration::ZERO, Duration::ZERO);
+        while quiet < AWAIT_CLAIM_FOR && waited < AWAIT_PROGRAMS_FOR {
+            lease.ready().await;
+            sleep(LOOK_EVERY).await;
+            waited += LOOK_EVERY;
+            quiet = if lease.claims.poll_active() { Duration::ZERO } else { quiet + LOOK_EVERY };
+        }
+        lease.awaits_programs.store(false, Ordering::SeqCst);
     });
 }
 
@@ -79,6 +85,7 @@ pub(crate) async fn read_again(
             Reason::NotKept.error("they were a job's unsaved steps, and their node has restarted")
         );
     }
+    let _claim = node.lease.claims.start();
     check_same_history(node, from).await?;
     let mut txn = begin(node, request, None, true).await?;
     if txn.job.is_none() {
@@ -115,8 +122,8 @@ pub(crate) async fn adopt_batch(
 /// Waits until the node is in service, and fails if the directory has been rebuilt since `from` began.
 /// It may then lack the commit that a version stood for, and would show older bytes.
 pub(crate) async fn check_same_history(node: &Node, from: TxnId) -> Result<()> {
+    let _claim = node.lease.claims.start();
     node.lease.ready().await;
-    node.lease.claims.notify_one();
     if node.control.last_rebuild().is_some_and(|(first, _)| from.incarnation < first) {
         return Err(Error::unavailable("the directory has been rebuilt since; begin again"));
     }

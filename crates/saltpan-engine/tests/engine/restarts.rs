@@ -6,8 +6,8 @@ use saltpan_engine::{BeginRequest, Engine, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::job::JobAttempt;
 use saltpan_proto::{
-    ArraySpec, CatalogChange, Declared, Error, ErrorKind, Index, Intent, Outcome, Result, TxnId,
-    User,
+    ArraySpec, CatalogChange, Declared, Error, ErrorKind, Index, Intent, Outcome, Reason, Result,
+    TxnId, User,
 };
 use saltpan_runtime::fake::World;
 use tokio::time::sleep;
@@ -90,6 +90,58 @@ fn a_reader_that_began_just_before_a_crash_has_its_version_for_a_minute() {
     }
 }
 
+/// SRV6. The fault comes as soon as the node is back. A program claims one version after another, and
+/// pauses for up to 3 s before each attempt.
+fn claims_outlast_a_second_fault(is_paused: bool) {
+    with_each_node(async |pool, node, number, other| {
+        let (mut readers, request) = (Vec::new(), request(&node.engine, Intent::Read).await);
+        for byte in [1, 2] {
+            readers.push((byte, node.engine.begin(request.clone()).await.unwrap()));
+            fill(&other.engine, byte + 1).await;
+        }
+        node.host.kill();
+        let node = pool.start(number).await;
+        node.engine.ready().await;
+        if is_paused {
+            node.host.pause();
+            sleep(Duration::from_secs(15)).await;
+            node.host.resume();
+        } else {
+            (0..5).filter(|&it| it != number).for_each(|it| pool.cut(number, it));
+        }
+        let claims = async {
+            let mut refusals = 0;
+            while let Some((byte, reader)) = readers.last() {
+                sleep(Duration::from_secs(3)).await;
+                let claim = BeginRequest { at: Some(reader.version()), ..request.clone() };
+                match node.engine.read_again(reader.id(), claim).await {
+                    Ok(again) => {
+                        assert!(read(&again).await.unwrap() == [*byte; BYTES]);
+                        readers.pop();
+                    }
+                    Err(Error { reason: None, .. }) if refusals < 5 => refusals += 1,
+                    Err(error) => panic!("node {number}: {error}"),
+                }
+            }
+        };
+        let heal = async {
+            sleep(Duration::from_secs(15)).await;
+            pool.heal();
+        };
+        tokio::join!(claims, heal);
+    });
+}
+
+#[test]
+fn a_pause_does_not_use_up_the_time_that_readers_have_to_return() {
+    claims_outlast_a_second_fault(true);
+}
+
+#[test]
+fn a_partition_does_not_use_up_the_time_that_readers_have_to_return() {
+    claims_outlast_a_second_fault(false);
+}
+
 #[test]
 fn a_reader_that_returns_late_gets_an_error() {
     for (away_s, late_s) in [(0, 20), (320, 0)] {
@@ -102,7 +154,7 @@ fn a_reader_that_returns_late_gets_an_error() {
             sleep(Duration::from_secs(late_s)).await;
             assert!(matches!(
                 read_again(&node.engine, &reader).await,
-                Err(Error { kind: ErrorKind::Unavailable, reason: None, .. })
+                Err(Error { kind: ErrorKind::Unavailable, reason: Some(Reason::NotKept), .. })
             ));
         });
     }

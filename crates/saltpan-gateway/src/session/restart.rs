@@ -13,7 +13,7 @@ use saltpan_proto::local::{Call, Claim};
 use saltpan_proto::status::Dependant;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedRwLockReadGuard, RwLock, SetOnce};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::inheritance::Inheritable;
 use super::transaction::Transactions;
@@ -31,8 +31,8 @@ pub(super) const UNKNOWN_PID: u32 = 0;
 
 /// A range, as its program knows it.
 type Name = (TxnId, u32);
-/// For each user and process that has ranges kept: when it last connected or claimed, or was found gone.
-type Claimants = Mutex<HashMap<(u32, u32), Option<Instant>>>;
+/// For each user and process that has ranges kept: how long ago it last connected or claimed, or was found gone.
+type Claimants = Mutex<HashMap<(u32, u32), Option<Duration>>>;
 
 /// What a node that stops cleanly leaves its next process.
 #[derive(Debug, Serialize, Deserialize)]
@@ -111,7 +111,7 @@ impl Restart {
 
     /// Notes that a process has connected, or is still claiming.
     pub(super) fn note_return(&self, uid: u32, pid: u32) {
-        self.claimants.lock().entry((uid, pid)).and_modify(|seen| *seen = Some(Instant::now()));
+        self.claimants.lock().entry((uid, pid)).and_modify(|seen| *seen = Some(Duration::ZERO));
     }
 
     /// False if a claim is for a range that is kept, and that shows committed bytes.
@@ -208,7 +208,7 @@ impl Restart {
     }
 }
 
-/// Drops the ranges that nobody will come for. Time counts once the node is in service.
+/// Drops the ranges that nobody will come for. Only time in which the node runs and is in service counts.
 async fn expire(
     engine: Engine,
     kept: Weak<Mutex<HashMap<(u32, Name), Kept>>>,
@@ -216,17 +216,19 @@ async fn expire(
 ) {
     let count = engine.host().metrics().counter("unclaimed_ranges");
     engine.ready().await;
-    let started = Instant::now();
+    let mut waited = Duration::ZERO;
     while let Some(all) = kept.upgrade() {
-        let is_expected = |(&(uid, pid), seen): (&(u32, u32), &mut Option<Instant>)| {
+        let is_expected = |(&(uid, pid), quiet): (&(u32, u32), &mut Option<Duration>)| {
             if !may_exist(pid) {
-                seen.get_or_insert_with(Instant::now);
+                quiet.get_or_insert_default();
             }
-            seen.is_none_or(|at| at.max(started).elapsed() < CLAIMED_WITHIN).then_some((uid, pid))
+            let is_expected = quiet.is_none_or(|it| it < CLAIMED_WITHIN);
+            *quiet = quiet.map(|it| it + LOOK_EVERY);
+            is_expected.then_some((uid, pid))
         };
         let expected: HashSet<_> = claimants.lock().iter_mut().filter_map(is_expected).collect();
         all.lock().retain(|_, Kept { range, .. }| {
-            started.elapsed() < KEPT_FOR
+            waited < KEPT_FOR
                 && (range.pid == UNKNOWN_PID || expected.contains(&(range.uid, range.pid)))
         });
         all.lock().shrink_to_fit();
@@ -236,6 +238,8 @@ async fn expire(
         }
         drop(all);
         sleep(LOOK_EVERY).await;
+        engine.ready().await;
+        waited += LOOK_EVERY;
     }
 }
 
