@@ -132,3 +132,18 @@ def test_an_array_that_a_colleague_moves_in_brings_no_private_coordinate(
     with served(stand_ins, "ocean/pub") as server:
         stand_ins.run(0, "pool.rename({'ocean/bait': 'ocean/pub/bait'})", uid=second_user)
         assert root_of(server)[0] == {"bait"}
+
+
+@pytest.mark.parametrize("name", ["ocean", "ocean/sst"])
+def test_a_name_that_a_stranger_has_taken_is_not_followed(stand_ins, pool, second_user, name):
+    """FEA7."""
+    pool.create("ocean/sst", 3, mode=0o644)
+    with served(stand_ins, name) as server:
+        pool.rename({"ocean": "old"})
+        stand_ins.run(0, "pool.create('ocean/sst', 3, mode=0o644)[:] = 666", uid=second_user)
+        for _ in range(2):
+            status, body = get(server.latest)
+            assert (status, f"is now user {second_user}'s".encode() in body) == (591, True)
+        pool.delete("ocean", recursive=True)
+        pool.create("ocean/sst", 3, "u1")[:] = 7
+        assert get(f"{server.newest()}/sst/c/0") == (200, bytes([7, 7, 7]))

@@ -18,4 +18,4 @@ mod zarr;
 
 pub use classic::{ClassicFile, untagged_json};
 pub use mount::{FILESYSTEM_NAME, Mount, Watch, fail_requests};
-pub use zarr::{ZarrChunk, ZarrEntry, ZarrFormat, ZarrOptions, ZarrStore};
+pub use zarr::{Subject, ZarrChunk, ZarrEntry, ZarrFormat, ZarrOptions, ZarrStore};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use saltpan_client::{Error, ErrorKind, Pool, Result};
-use saltpan_files::{ZarrOptions, ZarrStore};
+use saltpan_files::{Subject, ZarrOptions, ZarrStore};
 
 const MOST_VERSIONS: usize = 256;
 /// For the metadata of all versions. Two are kept whatever their size.
@@ -30,6 +30,8 @@ struct Table {
     kept: HashMap<String, Kept>,
     /// The id that was given out last.
     newest: String,
+    /// What had the name when it was last opened.
+    subject: Option<Subject>,
 }
 
 struct Kept {
@@ -81,7 +83,11 @@ impl Versions {
     /// None if the newest in the table has the same bytes.
     fn open_if_changed(&self) -> Result<Option<ZarrStore>> {
         let opened = ZarrStore::open(&self.pool, &self.name, &self.zarr)?;
-        let table = self.table.lock();
+        let mut table = self.table.lock();
+        table
+            .subject
+            .map_or(Ok(()), |earlier| opened.subject().check_follows(earlier, &self.name))?;
+        table.subject = Some(opened.subject());
         let last = table.kept.get(&table.newest).map(|it| Arc::clone(&it.store));
         drop(table);
         Ok(match last {

@@ -82,7 +82,38 @@ pub struct ZarrStore {
     contents: Contents,
     /// Stores with the same documents and changes have the same bytes.
     changes: Vec<(ArrayId, Version)>,
+    subject: Subject,
     pin: SharedPin,
+}
+
+/// The array or group that had a store's name.
+#[derive(Clone, Copy)]
+pub struct Subject {
+    id: ArrayId,
+    owner: u32,
+}
+
+impl Subject {
+    fn of(tree: &Listing, name: &str) -> Result<Self> {
+        let array = tree.array(name).map(|it| (it.id, it.access));
+        let found = array.or_else(|| tree.group(name).map(|it| (it.id, it.access)));
+        let (id, access) =
+            found.ok_or_else(|| Error::not_found(format!("{name:?} has been deleted")))?;
+        Ok(Self { id, owner: access.owner })
+    }
+
+    /// Anyone can take a name that has become free. So, as for a schedule of snapshots, it stands for
+    /// the same dataset only if it has the same id or owner as before, or is this user's.
+    pub fn check_follows(self, earlier: Self, name: &str) -> Result<()> {
+        let Self { id, owner } = self;
+        if id == earlier.id || [earlier.owner, rustix::process::geteuid().as_raw()].contains(&owner)
+        {
+            return Ok(());
+        }
+        Err(Error::not_found(format!(
+            "the dataset is gone, and {name:?} is now user {owner}'s; start the server again to serve that"
+        )))
+    }
 }
 
 /// All by their paths.
@@ -126,8 +157,14 @@ impl ZarrStore {
                 options,
             ),
             changes: changes.collect(),
+            subject: Subject::of(&listing, name)?,
             pin: pin.into(),
         })
+    }
+
+    /// What had its name.
+    pub fn subject(&self) -> Subject {
+        self.subject
     }
 
     /// A version of the pool that has it.
