@@ -23,23 +23,53 @@ from saltpan.snapshot import Snapshot
 _Nodes = tuple[Sequence[ArrayInfo], Sequence[GroupInfo]]
 """At least those that are under a name."""
 _Find = Callable[[str], ArrayInfo | None]
+_Needed = dict[str, tuple[ArrayInfo, list[_access.Info]]]
+"""In the order of their names: arrays that were not asked for, each with those that refer to it."""
 
 
 @contextlib.contextmanager
 def chosen(
-    pool: Pool, name: str, snapshot: str | None, variables: Collection[str] | None
+    pool: Pool,
+    name: str,
+    snapshot: str | None,
+    variables: Collection[str] | None,
+    *,
+    is_passed_on: bool = False,
 ) -> Iterator[tuple[Snapshot, Dataset]]:
-    """The dataset to export, at one version: the newest, or that of a named snapshot."""
+    """The dataset to export, at one version: the newest, or that of a named snapshot.
+
+    If it `is_passed_on`, no other user may have brought in an array that is closed to them.
+    """
     fixed, outer = fix(pool, name, snapshot)
     with fixed:
         dataset = _dataset.read(fixed, name)
         fixed._warn_of_purged(name)
         dataset = _with_outer(dataset, fixed, name, outer)
-        yield fixed, dataset if variables is None else _only(dataset, fixed, variables)
+        if variables is not None:
+            dataset, outer = _only(dataset, fixed, variables)
+        if is_passed_on:
+            _check_brought_in(outer)
+        yield fixed, dataset
 
 
-def fix(pool: Pool, name: str, snapshot: str | None = None) -> tuple[Snapshot, list[str]]:
-    """A version of all that is under a name, and the names of the coordinates outside it."""
+def _check_brought_in(needed: _Needed) -> None:
+    """Whoever may change a variable's attributes or dimensions can have it name any array."""
+    left = dict(needed)
+    while left:
+        # Arrays that name each other cannot vouch for each other.
+        pairs = [(by, it) for it, users in left.values() for by in users if by.name not in left]
+        allowed = {it.name for by, it in pairs if _access.may_bring_in(by, it)}
+        if not allowed:
+            by, closed = next(((by.name, it.name) for by, it in pairs), (min(left),) * 2)
+            raise PermissionDenied(
+                f"{by!r} refers to {closed!r}, which is closed to some who may change {by!r}; to "
+                "export both, export a group above them, and name them in `--variables`"
+            )
+        left = {at: it for at, it in left.items() if at not in allowed}
+
+
+def fix(pool: Pool, name: str, snapshot: str | None = None) -> tuple[Snapshot, _Needed]:
+    """A version of all that is under a name, and the coordinates outside it."""
     fixed, listed = (
         _fix_newest(pool, name) if snapshot is None else (pool.open_snapshot(snapshot), [])
     )
@@ -48,18 +78,23 @@ def fix(pool: Pool, name: str, snapshot: str | None = None) -> tuple[Snapshot, l
     return fixed, _outer(name, pinned, [*fixed.groups.values()], others)
 
 
-def _only(dataset: Dataset, fixed: Snapshot, paths: Collection[str]) -> Dataset:
-    """These variables, their coordinates, and the groups that hold them."""
+def _only(dataset: Dataset, fixed: Snapshot, paths: Collection[str]) -> tuple[Dataset, _Needed]:
+    """These variables, their coordinates, and the groups that hold them; and those coordinates."""
     names = {each.path: each.data.name for each in dataset.variables}
     for path in sorted({*paths} - names.keys()):
         raise NotFound(f"there is no variable {path!r}; there are {', '.join(names):.500}")
     infos = {at: fixed[at]._describe() for at in names.values()}
-    nodes, kept = ([*infos.values()], [*fixed.groups.values()]), set[str]()
-    for at in (names[path] for path in paths):
-        kept |= {at, *_needed(at, lineage(at)[0], lambda _: nodes, infos.get, fixed.groups.get)}
+    nodes, asked = ([*infos.values()], [*fixed.groups.values()]), {names[path] for path in paths}
+    needed: _Needed = {}
+    for at in sorted(asked):
+        found = _needed(at, lineage(at)[0], lambda _: nodes, infos.get, fixed.groups.get)
+        for other in found.keys() - asked:
+            needed.setdefault(other, (infos[other], []))[1].extend(found[other][1])
+    kept = {*asked, *needed}
     variables = [each for each in dataset.variables if each.data.name in kept]
     homes = {"", *(at for each in variables for at in lineage(each.group))}
-    return Dataset(variables, {at: it for at, it in dataset.groups.items() if at in homes})
+    groups = {at: it for at, it in dataset.groups.items() if at in homes}
+    return Dataset(variables, groups), dict(sorted(needed.items()))
 
 
 def _fix_newest(pool: Pool, name: str) -> tuple[Snapshot, list[ArrayInfo]]:
@@ -103,7 +138,7 @@ def _outer(
     arrays: Sequence[ArrayInfo],
     groups: Sequence[GroupInfo],
     others: Sequence[ArrayInfo] = (),
-) -> list[str]:
+) -> _Needed:
     """Those of `arrays` that `name` needs. The attributes of `others` may name its coordinates."""
     infos, homes = {each.name: each for each in arrays}, {each.name: each for each in groups}
     nodes = ([*arrays, *others], groups)
@@ -124,10 +159,10 @@ def _needed(
     listed: Callable[[str], _Nodes],
     find: _Find,
     find_group: Callable[[str], GroupInfo | None],
-) -> list[str]:
+) -> _Needed:
     """The arrays outside `name`, and inside `root`, to which those inside refer."""
     if root == name:
-        return []
+        return {}
 
     @cache
     def declared(at: str) -> set[str]:
@@ -139,13 +174,15 @@ def _needed(
         return any(dim in declared(at) for at in between for dim in other.dims or ())
 
     inside = {each.name: each for each in listed(name)[0] if _is_under(each, name)}
-    found, waiting, unlisted = dict(inside), [*inside.values()], set[str]()
+    found: _Needed = {}
+    waiting, unlisted = [*inside.values()], dict[str, list[_access.Info]]()
     if name in inside:
         # xarray gives a variable every coordinate along its dimensions that is listed in its group.
         arrays, groups = listed(home := name.rpartition("/")[0])
-        listers = [it.attrs for it in arrays if it.name.rpartition("/")[0] == home]
-        for attrs in listers + [it.attrs for it in groups if it.name == home]:
-            unlisted.update(_cf.named(_encoding.decode_attrs(attrs), ["coordinates"]))
+        listers: list[_access.Info] = [it for it in arrays if it.name.rpartition("/")[0] == home]
+        for lister in listers + [it for it in groups if it.name == home]:
+            for word in _cf.named(_encoding.decode_attrs(lister.attrs), ["coordinates"]):
+                unlisted.setdefault(word, []).append(lister)
     placing = _placing(listed(root)[0])
     while waiting:
         user = waiting.pop()
@@ -153,14 +190,17 @@ def _needed(
         named = _cf.named(_encoding.decode_attrs(user.attrs), keys)
         places = product(lineage(user.name)[:-1], (*(user.dims or ()), *named))
         named += [word for place in places for word in placing.get(place, ())]
-        for word in (*(user.dims or ()), *named, *sorted(unlisted if user.name == name else ())):
+        own: list[tuple[str, list[_access.Info]]]
+        own = [(word, [user]) for word in (*(user.dims or ()), *named)]
+        for word, users in (*own, *sorted(unlisted.items() if user.name == name else ())):
             other = _nearest(word, user, root, lambda at: inside.get(at) or find(at))
-            if other is None or other.name in found:
+            if other is None or other.name in inside or other.name == user.name:
                 continue
             if word in named or (_labels(other, user) and not is_hidden(other, user)):
-                found[other.name] = other
-                waiting.append(other)
-    return sorted(found.keys() - inside.keys())
+                if other.name not in found:
+                    waiting.append(other)
+                found.setdefault(other.name, (other, []))[1].extend(users)
+    return dict(sorted(found.items()))
 
 
 def _placing(arrays: Sequence[ArrayInfo]) -> dict[tuple[str, str], list[str]]:
@@ -220,7 +260,7 @@ def _labels(other: ArrayInfo, user: ArrayInfo) -> bool:
     return bool(sizes) and {*sizes} <= {*zip(user.dims or (), user.shape, strict=False)}
 
 
-def _with_outer(dataset: Dataset, fixed: Snapshot, name: str, outer: Sequence[str]) -> Dataset:
+def _with_outer(dataset: Dataset, fixed: Snapshot, name: str, outer: Collection[str]) -> Dataset:
     """The outer variables come to the root, where every group finds them."""
     added = [_dataset.from_nodes(at, [fixed[at]], []).variables[0] for at in outer]
     variables = [*dataset.variables, *added]

@@ -45,7 +45,8 @@ def export_dataset(
     """Write the arrays under `name`, at one version, to a netCDF file or a Zarr store.
 
     Variables and subgroups come with the coordinates that they have from outside themselves. The
-    files appear once all are synced.
+    files appear once all are synced. It raises `PermissionDenied` if such a coordinate is closed to
+    some who may change the variable that names it, unless `variables` has it.
 
     Args:
         pool: Where the arrays are.
@@ -80,7 +81,7 @@ def export_dataset(
     if variables is not None:
         variables = [variables] if isinstance(variables, str) else sorted(variables)
     command = pool.id, name, path.name, snapshot, format, variables, ranges, chunks, compress, split
-    choose = partial(_choosing.chosen, pool, name, snapshot, variables)
+    choose = partial(_choosing.chosen, pool, name, snapshot, variables, is_passed_on=True)
     if helper:
         _helping.help_with(path, command, jobs, choose, is_split=bool(split), overwrite=overwrite)
         return []
