@@ -759,6 +759,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SRV6](bug-SRV6-versions-given-up-under-a-claim.md) | A restarted node gave up versions that its programs were claiming |
 | [FEA7](bug-FEA7-the-server-followed-a-stranger.md) | The server followed a stranger who took its dataset's name |
 | [FEA4](bug-FEA4-an-export-lent-a-private-array.md) | A colleague's attribute brought a private array into an export |
+| [RCK6](bug-RCK6-a-restart-changed-a-connections-user.md) | A restart changed a connection's user for good |
 | [STO3](bug-STO3-dead-only-drive-counted-as-healthy.md) | A node's only drive was dead, and the pool called itself healthy |
 | [STR1](bug-STR1-lost-scalar-stops-backups.md) | One lost scalar stopped every backup |
 | [STR4](bug-STR4-pack-committed-in-one-rack.md) | A pack was committed with all its copies in one rack of three |

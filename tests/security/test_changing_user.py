@@ -20,16 +20,9 @@ CHANGING = f"""
 """
 
 
-@pytest.mark.parametrize(
-    "user",
-    [
-        "control",
-        pytest.param(
-            "other", marks=pytest.mark.open_bug("RCK6", raises=AssertionError, shows="often")
-        ),
-    ],
-)
+@pytest.mark.parametrize("user", ["control", "other"])
 def test_a_connection_keeps_its_user_through_a_restart(second_user, start_pool, user):
+    """RCK6."""
     stand_ins = start_pool(5)
     program = stand_ins.start(0, CHANGING, user)
     program.hear()

@@ -10,7 +10,7 @@ use saltpan_proto::local::Call;
 use crate::interrupt::{WaitLimit, interruptions};
 use crate::per_process::ProcessOwned;
 use crate::restart_wait::{self, Absence, TRY_EVERY};
-use crate::session::Session;
+use crate::session::{Credentials, Session};
 use crate::{Error, Result, lock};
 
 /// A call that has seen its node go this often may be the cause.
@@ -26,11 +26,23 @@ struct Current {
     session: Arc<Session>,
     /// That of the node's last process, until its next is seen in service.
     absence: Option<Absence>,
+    /// Those of the first session.
+    credentials: Option<Credentials>,
+}
+
+impl Current {
+    /// A session that was made after a restart, while the program had another effective user, serves only
+    /// until the program has changed back.
+    fn is_of_another_user(&self) -> bool {
+        self.session.credentials != self.credentials
+            && self.credentials == Some(Credentials::effective())
+    }
 }
 
 impl Connection {
     pub(crate) fn new(session: Arc<Session>) -> Self {
-        Self(Arc::new(ProcessOwned::new(Mutex::new(Current { session, absence: None }))))
+        let current = Current { credentials: session.credentials, session, absence: None };
+        Self(Arc::new(ProcessOwned::new(Mutex::new(current))))
     }
 
     /// A session that works, as far as is known. It does not wait for a node that has gone.
@@ -77,8 +89,11 @@ impl Connection {
 
     fn connect(&self, wait_limit: WaitLimit, waits: bool) -> Result<Arc<Session>> {
         let current = self.0.get()?;
-        let old = Arc::clone(&lock(current).session);
-        if old.is_usable() {
+        let (old, is_of_another_user) = {
+            let current = lock(current);
+            (Arc::clone(&current.session), current.is_of_another_user())
+        };
+        if old.is_usable() && !is_of_another_user {
             return Ok(old);
         }
         let peer = &old.link.peer;
@@ -91,7 +106,7 @@ impl Connection {
         }
         let mut current = lock(current);
         if Arc::ptr_eq(&current.session, &old) {
-            *current = Current { session: fresh, absence: old.link.absence() };
+            (current.session, current.absence) = (fresh, old.link.absence());
         }
         Ok(Arc::clone(&current.session))
     }

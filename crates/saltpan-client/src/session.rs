@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use rustix::process::{Gid, Uid, getegid, geteuid};
+
 use crate::interrupt::WaitLimit;
 use crate::link::Link;
 use crate::pager::{Paged, Pager, Stalls};
@@ -10,19 +12,34 @@ use crate::trap::Inherited;
 use crate::view_spec::ViewSpec;
 use crate::{Result, lock, wire};
 
+/// The effective user and group, which the kernel tells the node at `connect`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Credentials(Uid, Gid);
+
+impl Credentials {
+    pub(crate) fn effective() -> Self {
+        Self(geteuid(), getegid())
+    }
+}
+
 /// A connection. Pools, transactions and views keep it, and the last of them hangs up.
 pub(crate) struct Session {
     pub(crate) link: Arc<Link>,
     pub(crate) stalls: Arc<Stalls>,
+    /// Those that the node has taken it for. None if they are not known.
+    pub(crate) credentials: Option<Credentials>,
     /// Started for the first view that needs it.
     pager: Mutex<Option<Pager>>,
 }
 
 impl Session {
     pub(crate) fn connect(socket: &Path, wait_limit: WaitLimit) -> Result<Arc<Self>> {
+        let before = Credentials::effective();
         let greeted = wire::greet(socket, wait_limit.at_most(wire::GREETING_LIMIT))?;
+        // Another thread may have changed them meanwhile.
+        let credentials = Some(before).filter(|&it| it == Credentials::effective());
         let link = Link::open(socket.into(), greeted)?;
-        Ok(Arc::new(Self { link, stalls: Arc::default(), pager: Mutex::default() }))
+        Ok(Arc::new(Self { link, stalls: Arc::default(), credentials, pager: Mutex::default() }))
     }
 
     /// For a forked child, whose node may have stopped since the fork. The pager starts before the link
@@ -31,7 +48,7 @@ impl Session {
         let (link, stalls) = (Link::unserved(socket, greeted)?, Arc::default());
         let pager = Pager::start(&link, &stalls)?;
         link.start_serving()?;
-        Ok(Arc::new(Self { link, stalls, pager: Mutex::new(Some(pager)) }))
+        Ok(Arc::new(Self { link, stalls, credentials: None, pager: Mutex::new(Some(pager)) }))
     }
 
     /// Whether it is fit for new calls: the node is there, and the program has not closed it.
