@@ -156,6 +156,9 @@ def test_a_job_goes_on_beside_a_node_that_has_been_upgraded(start_pool, tmp_path
         (tmp_path / "end").touch()
         job.finish()
     assert counts[:].tolist() == [report(stand_ins, "rolled")["steps"]] * 4
+    # `team.sbatch` asks on every machine, and requeues only if none gives another failure.
+    env = {"SALTPAN_SOCKET": str(stand_ins.dir / "run" / "node-3.sock")}
+    assert subprocess.run([COMMAND, "job", "--check", "rolled"], env=env).returncode == 75
 
 
 @needs_planted

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use saltpan_proto::job::{Activity, JobRecord};
-use saltpan_proto::{Error, ErrorKind, Size};
+use saltpan_proto::{Error, ErrorKind, Reason, Size};
 
 use self::steps::Steps;
 use crate::accounts::{user_id, user_name};
@@ -44,9 +44,11 @@ pub struct JobArgs {
 
 pub fn run(target: &Target, args: &JobArgs) -> Result<()> {
     report(target, args).map_err(|error| match error.downcast_ref() {
-        Some(Error { kind: ErrorKind::Unavailable, reason: None, .. }) if args.check => {
-            JobFailed { status: TRY_AGAIN, message: format!("{error:#}") }.into()
-        }
+        Some(Error {
+            kind: ErrorKind::Unavailable,
+            reason: None | Some(Reason::OtherRelease),
+            ..
+        }) if args.check => JobFailed { status: TRY_AGAIN, message: format!("{error:#}") }.into(),
         _ => error,
     })
 }
