@@ -219,6 +219,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [tests-changed-for-the-rules](tests-changed-for-the-rules.md) | Are the tests that the new rules changed as strict as before? |
 | [less-source](less-source.md) | What can be removed, and what makes CI slow? |
 | [search-trial](search-trial.md) | Can a newcomer find ten mechanisms by searching for their usual names? |
+| [release-0.4](release-0.4.md) | Do old pools, old programs, the packages and a rolling upgrade work for an operator? |
 
 ## Measuring
 
