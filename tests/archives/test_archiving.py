@@ -98,11 +98,56 @@ def test_tiles_holes_and_odd_shapes(pool):
     for box in np.s_[:2, 10:700, :500], np.s_[:2, 5:1400, 600:], np.s_[1, 1499, 1000]:
         array[box] = values[box] = field(shape=values[box].shape)
     array[0, 20:30] = values[0, 20:30] = 0
-    done = archive(pool, "a", to="files", jobs=1)
-    assert (done.archived_bytes, done.left_bytes) == (values[:2].nbytes, 0)
+    written, done = array.written_bytes, archive(pool, "a", to="files", jobs=1)
+    assert (done.archived_bytes, done.left_bytes, array.written_bytes) == (written, 0, written)
     np.testing.assert_array_equal(array[:], values)
     np.testing.assert_array_equal(zarr.open_group(done.url, mode="r")["a"][:], values)
     assert not Path(done.url, "a/c/2").exists()
+
+
+@pytest.mark.parametrize("fill", [0, np.nan])
+def test_fea6_what_is_unwritten_stays_so_in_the_archive_and_back_on_flash(pool, fill):
+    shape = (4, 1024, 1024)
+    array, values = pool.create("a", shape, "f4", fill_value=fill), np.full(shape, fill, "f4")
+    for box in np.s_[:, 5], np.s_[1:3, 100:900, 7:9], np.s_[3, 400:], np.s_[0, 1023, 1023]:
+        array[box] = values[box] = 1 + abs(field(shape=values[box].shape))
+    written = array.written_bytes
+    assert archive(pool, "a", to="files")[1:] == (written, 0)
+    assert array.written_bytes == written
+    assert stage(pool, "a", keep=True).staged_bytes == written
+    assert (array.written_bytes, array.external_bytes) == (written, 0)
+    np.testing.assert_array_equal(array[:], values)
+
+
+def test_fea1_a_coordinate_that_rests_on_a_file_moves_to_the_store(pool, folder):
+    given = xr.Dataset(
+        {"temp": (("t", "lev"), field(shape=(4, 50))), "depth": ("lev", [*range(50)])}
+    )
+    given.to_netcdf(path := folder / "a.nc")
+    import_files(pool, [path], "d", in_place=True)
+    pool.move("d/depth", "d/lev")
+    archive(pool, "d", to="files")
+    path.unlink()
+    stage(pool, "d")
+    np.testing.assert_array_equal(pool.open("d/lev")[:], given.depth)
+
+
+@pytest.mark.parametrize("change", ["added", "renamed"], ids=["fea2", "fea8"])
+def test_a_change_of_names_meanwhile_does_not_hide_an_old_file(pool, folder, meanwhile, change):
+    paths = write_steps(folder, field(), 2)
+    import_files(pool, paths[:1], "d", along="time", in_place=True)
+
+    def add():
+        import_files(pool, paths[:1], "e", along="time", in_place=True)
+        pool.move("e/temp", "d/more")
+
+    def rename():
+        import_files(pool, paths[1:], "d", along="time", in_place=True, append=True)
+        pool.move("d", "cold")
+
+    meanwhile(add if change == "added" else rename)
+    with pytest.raises(saltpan.Unavailable, match="keep their old files"):
+        archive(pool, "d", to="files")
 
 
 def test_what_is_written_meanwhile_stays_and_the_rest_is_freed(pool, meanwhile):

@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import shutil
+import socket
 import subprocess
 import tempfile
 from pathlib import Path
@@ -118,6 +119,19 @@ def test_ark10_a_store_outlasts_a_rebuild_from_a_log_that_lacks_it(cold, tmp_pat
         stand_ins.connect().delete("b")
         wait_until(lambda: not known.parent.exists(), "the store that the log has to go", 120)
         assert store.exists()
+
+
+def test_ark13_a_renumbered_pool_deletes_no_store_that_its_original_may_need(cold):
+    values = np.arange(10_000, dtype="i4")
+    with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
+        stand_ins.connect().create("a", values.shape, "i4")[:] = values
+        store = Path(archive(stand_ins.connect(), "a", to="cold").url)
+        host, port = stand_ins.status()["nodes"][2]["address"].split(":")
+        stand_ins.command("down")
+        with socket.create_server((host, int(port))):
+            stand_ins.up()
+        stand_ins.connect().delete("a")
+        _assert_kept(stand_ins, store, values)
 
 
 @pytest.mark.parametrize("is_cached", [False, True])

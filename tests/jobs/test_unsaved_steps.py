@@ -11,6 +11,7 @@ import pytest
 import saltpan
 from jobs.launching import failure, launched, python, report, restartable
 from jobs.test_rolling_restart import NODES, restart_in_turn
+from saltpan.housekeeping import back_up
 from standins import wait_until
 
 MIXING = [sys.executable, Path(__file__).with_name("mixing.py")]
@@ -441,6 +442,49 @@ def test_clones_restores_and_diffs_do_not_take_the_last_save(stand_ins, pool, ev
     pool.clone("u", "start")
     with launched(stand_ins, 1, python(code)) as job:
         job.finish()
+
+
+@pytest.mark.parametrize("every", [1, 10], ids=["control", "unsaved"])
+def test_snapshots_truncations_and_later_backups_do_not_take_the_last_save(
+    stand_ins, pool, tmp_path, every
+):
+    """FEA5. The commands are children of the rank."""
+    code = f"""
+        import subprocess
+        from saltpan.housekeeping import back_up
+        u, rows = pool.open("u"), pool.open("rows")
+        def command(*words):
+            done = subprocess.run(["saltpan", *words], capture_output=True, text=True)
+            if "not saved yet" in done.stderr:
+                raise saltpan.NotRepeatable(done.stderr)
+            assert done.returncode == 0, done.stderr
+        for step in team.steps(3, save_every={every}):
+            if step.number == 2:
+                with team.repeatable():
+                    pool.create_snapshot("other", "other")
+                    for number, call in enumerate([
+                        lambda: back_up(pool, "u", "{tmp_path}/new", since="{tmp_path}/old"),
+                        lambda: pool.create_snapshot("all"),
+                        lambda: rows.truncate(0),
+                        lambda: command("cp", "u", "copy"),
+                        lambda: command("snapshot", "create", "by-command", "u"),
+                    ]):
+                        try:
+                            call()
+                            assert {every} == 1, number
+                        except saltpan.NotRepeatable:
+                            assert {every} > 1, number
+            with step.transaction(u.update(), rows.append(1)) as (y, row):
+                y += 1
+                row[:] = step.number
+    """
+    for name in "u", "other":
+        pool.create(name, 2, "i8")[:] = 100
+    pool.create("rows", 0, "i8")
+    back_up(pool, "u", tmp_path / "old")
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+    assert pool.open("rows")[:].tolist() == ([2] if every == 1 else [0, 1, 2])
 
 
 @pytest.mark.parametrize("restarts", [False, True], ids=["plain", "restartable"])

@@ -70,7 +70,7 @@ pub(crate) fn guard() -> &'static dyn Guard {
     GUARD.get().copied().unwrap_or(&Unguarded)
 }
 
-/// What this thread tells its node with a read.
+/// What this thread tells its node with a read, or a change to the catalog.
 pub(crate) fn standing() -> Standing {
     if is_exempt() { Standing::EXEMPT } else { guard().standing() }
 }

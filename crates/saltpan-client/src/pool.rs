@@ -168,7 +168,8 @@ impl Pool {
             let reply = session.link.call(Call::Ticket, wait_limit)?;
             unpack!(reply, Reply::Ticket(ticket) => (Arc::clone(session), wait_limit, ticket))
         })?;
-        let (_, answer) = session.link.ask(Call::Catalog { ticket, change, expected });
+        let standing = crate::guard::standing();
+        let (_, answer) = session.link.ask(Call::Catalog { ticket, change, expected, standing });
         let verdict = session.link.verdict(&answer, wait_limit);
         verdict.ok_or(Error::outcome_unknown(ticket))?.map(|reply| (ticket, reply))
     }

@@ -289,6 +289,19 @@ impl Transaction {
         })
     }
 
+    /// See [`Call::ExternalMask`].
+    #[doc(hidden)]
+    pub fn external_mask(&self, range: usize, packed: Range<u64>) -> Result<Vec<u8>> {
+        let open = self.open()?;
+        open.reading(open.range(range, packed.end, 0)?, |range, _| {
+            let call = Call::ExternalMask { range: range.name(), packed: packed.clone() };
+            match range.txn.link.call(call, WaitLimit::interruptible(None))? {
+                Reply::Mask(mask) => Ok(mask.into()),
+                other => Err(unexpected(&other)),
+            }
+        })
+    }
+
     /// Takes a step in sending its arrays to an archive.
     #[doc(hidden)]
     pub fn archive(&self, step: archiving::Step) -> Result<archiving::Progress> {

@@ -384,6 +384,7 @@ impl Directory {
             Maintenance::StopAwaiting { nodes } => self.stop_awaiting(&nodes),
             Maintenance::SetDate { unix_s } => self.arrays.unix_s = unix_s,
             Maintenance::DeleteAbandoned { stage } => self.delete_abandoned(stage),
+            Maintenance::ForgetStores => self.stores = Stores::default(),
             Maintenance::FreeDeleted => self.go_on_freeing(),
             Maintenance::MergeOverlay { array } => drop(self.merge_overlay(array)),
             Maintenance::JoinTiles { array } => self.join_tiles(array),

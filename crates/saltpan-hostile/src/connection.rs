@@ -184,7 +184,12 @@ impl Connection {
             _ => None,
         };
         let ticket = self.ticket()?;
-        let answer = self.call(Call::Catalog { ticket, change, expected: Vec::new() })?;
+        let answer = self.call(Call::Catalog {
+            ticket,
+            change,
+            expected: Vec::new(),
+            standing: Default::default(),
+        })?;
         if is_refusal(&answer) {
             trace.iter().for_each(report::must_be_absent);
         }

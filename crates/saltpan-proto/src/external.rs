@@ -21,6 +21,8 @@ pub const MAX_TABLE_BYTES: u64 = 2 << 20;
 pub const MAX_SAMPLE_BYTES: usize = 64 << 10;
 /// The most paths that one call asks about.
 pub const MAX_PATHS_OF_CALL: usize = 256;
+/// The most bytes of which one call says, one by one, whether they lie in files.
+pub const MAX_MASKED_BYTES: u64 = 2 << 20;
 const PRIVATE_PREFIX: &str = ".saltpan-";
 const MAX_CODECS: usize = 8;
 const MAX_PATH_BYTES: usize = 4096;

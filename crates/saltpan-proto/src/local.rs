@@ -209,7 +209,12 @@ pub enum Call {
     Hello { protocol: u32 },
     /// Makes the change that a `Ticket` of this connection was drawn for, if all is as `expected`. Answers `Done`,
     /// or `Created` if it only makes an array.
-    Catalog { ticket: TxnId, change: CatalogChange, expected: Vec<Expected> },
+    Catalog {
+        ticket: TxnId,
+        change: CatalogChange,
+        expected: Vec<Expected>,
+        standing: crate::team::Standing,
+    },
     /// Answers `Array`.
     Array { name: String },
     /// Answers `Arrays`.
@@ -375,6 +380,9 @@ pub enum Call {
     /// Looks for anything in the pool that rests on these files or folders, among the next few series `after`
     /// one. Each is an URL, or is absolute and has no link. Answers `Dependent`.
     FindDependent { paths: Vec<String>, after: Option<SeriesId> },
+    /// Which committed bytes lie in files, among up to [`MAX_MASKED_BYTES`](crate::external::MAX_MASKED_BYTES)
+    /// of a range. Answers `Mask`.
+    ExternalMask { range: RangeRef, packed: Range<u64> },
 }
 
 /// When a program will read a block that it pins.
@@ -535,4 +543,6 @@ pub enum Reply {
         found: Option<Dependent>,
         last: Option<SeriesId>,
     },
+    /// A bit for each byte, the lowest first.
+    Mask(Bytes),
 }

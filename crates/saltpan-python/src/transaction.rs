@@ -173,6 +173,11 @@ impl Transaction {
         Ok((staged.external_bytes, staged.staged_bytes))
     }
 
+    /// A bit for each of these bytes, the lowest first: whether it lies in a file.
+    fn external_mask(&self, py: Python<'_>, range: usize, packed: (u64, u64)) -> PyResult<Vec<u8>> {
+        waiting(py, || self.inner.external_mask(range, packed.0..packed.1))
+    }
+
     /// `step` is an `archiving::Step` in JSON, and so is the `Progress` that it gives.
     fn archive(&self, py: Python<'_>, step: &str) -> PyResult<String> {
         let step = serde_json::from_str(step).map_err(bad_value)?;

@@ -39,6 +39,7 @@ class EarlierBackup:
         stored = self._files.get(array._id)
         if stored is None or stored.changed != last_change(array):
             return None
+        array._declare_read()
         try:
             os.link(self._folder / stored.file, file)
         except OSError:

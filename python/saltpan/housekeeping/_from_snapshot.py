@@ -158,7 +158,6 @@ def take_bytes(saved: SavedArray, old: Array, copy: Array) -> None:
         _written.mark_written(saved, copy)
     size = math.prod(saved.shape)
     if old.scratch == copy.scratch:
-        old._declare_read()
         _reflink(old, copy, range(size))
     elif size:
         _copy(old, copy, size)

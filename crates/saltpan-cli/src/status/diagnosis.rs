@@ -73,9 +73,9 @@ impl Report {
         for node in &self.nodes {
             if let stores @ 1.. = node.counter("unmapped_stores") {
                 self.notes.push(format!(
-                    "nothing maps {} in the archives, which may be the only copy of what the pool \
-                     has lost; node {}'s log names each: import its `data.zarr` if you need that, \
-                     and then delete its folder",
+                    "nothing maps {} in the archives, which may be the only copy of something \
+                     lost, or be needed by a copy of the pool; node {}'s log names each: \
+                     delete its folder once nobody needs its `data.zarr`",
                     count(stores as usize, "store"),
                     node.id
                 ));

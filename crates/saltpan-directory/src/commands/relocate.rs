@@ -123,11 +123,18 @@ impl Directory {
                 || array.stamps_after(read_at, &selection, budget).next().is_none()
                 || Bug::SwapOverWrites.is_planted()
         };
-        let (whole, others): (Vec<_>, Vec<_>) =
+        let (unchanged, others): (Vec<_>, Vec<_>) =
             pieces.into_iter().partition(|it| archival.is_some() && is_unwritten(it));
+        // A hole that was mapped to the store would count as written, and could not be told from data.
+        let has_no_hole = |piece: &Piece| {
+            let mapped = array.map.live.under(&grid.tile_of_run(piece), budget);
+            mapped.bytes == piece.bytes.end - piece.bytes.start
+        };
+        let (whole, sparse): (Vec<_>, Vec<_>) = unchanged.into_iter().partition(has_no_hole);
         budget.check()?;
-        let (whole, others) = (Piece::joined(whole), Piece::joined(others));
-        let (pieces, written) = ([&whole[..], &others].concat(), array.last_write.min(read_at));
+        let [whole, sparse, others] = [whole, sparse, others].map(Piece::joined);
+        let (pieces, written) =
+            ([&whole[..], &sparse, &others].concat(), array.last_write.min(read_at));
         let rewritten = pieces.iter().map(|it| grid.tile_of_run(it)).chain(tiles.iter().cloned());
         let followers = self.followers(array, rewritten, read_at);
         if !self.shares().has_room_to_remap(array, &pieces, &series, tiles.len()) {
@@ -148,6 +155,8 @@ impl Directory {
             whole
                 .iter()
                 .for_each(|piece| array.map.remap_whole(&mut edit, piece, Version(0)..written));
+            let now = edit.version;
+            sparse.iter().for_each(|piece| array.map.remap_unwritten(&mut edit, piece, now));
             others.iter().for_each(|piece| match archival {
                 // What stayed might rest on a file or a store that its owner is about to retire.
                 Some(_) => array.map.remap_unwritten(&mut edit, piece, read_at),

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use saltpan_proto::external::{
-    ChunkTable, Fingerprint, MAX_SAMPLE_BYTES, MAX_TABLE_BYTES, Sample, SourceFile, Staged,
-    is_private, most_chunk_bytes,
+    ChunkTable, Fingerprint, MAX_MASKED_BYTES, MAX_SAMPLE_BYTES, MAX_TABLE_BYTES, Sample,
+    SourceFile, Staged, is_private, most_chunk_bytes,
 };
 use saltpan_proto::{Error, Grid, Reason, Result, schema};
 
@@ -108,10 +108,33 @@ impl Transaction {
         Ok((staged, packed.end))
     }
 
+    /// A bit for each of some `packed` offsets of a range, the lowest first: whether its byte lies in a file.
+    pub async fn external_mask(&self, range: usize, packed: Range<u64>) -> Result<Vec<u8>> {
+        if !(1..=MAX_MASKED_BYTES).contains(&packed.end.saturating_sub(packed.start)) {
+            return Err(Error::bad_value(format!("ask about 1 to {MAX_MASKED_BYTES} bytes")));
+        }
+        let plan = self.plan(range, packed.clone()).await?;
+        let (grid, selection) = (Grid::of(&plan.range.array.spec), &plan.range.selection);
+        let span = selection.span_of(packed.clone());
+        let runs =
+            plan.parts.iter().filter(|it| it.origin.is_external()).map(|it| it.packed.clone());
+        let tiles = plan.tiles.iter().filter(|it| it.tile.source.is_external());
+        let in_tiles =
+            tiles.flat_map(|it| grid.selected(&it.tile, selection)).flat_map(|(set, part)| {
+                let wanted = set.packed_within(span.clone());
+                Vec::from_iter(set.runs_of(part.start.max(wanted.start)..part.end.min(wanted.end)))
+            });
+        let mut mask = vec![0; (packed.end - packed.start).div_ceil(8) as usize];
+        for at in runs.chain(in_tiles.map(|run| selection.packed_within(run))).flatten() {
+            let bit = at - packed.start;
+            mask[bit as usize / 8] |= 1 << (bit % 8);
+        }
+        Ok(mask)
+    }
+
     /// If a plan is of external bytes, and its range is being read in order, stages what follows there.
     pub(super) fn prefetch_after(&self, plan: &Plan) {
-        let is_external = |origin: &Origin| matches!(origin, Origin::Committed(it) if it.id().series().is_external());
-        let is_external = plan.parts.iter().any(|it| is_external(&it.origin))
+        let is_external = plan.parts.iter().any(|it| it.origin.is_external())
             || plan.tiles.iter().any(|it| it.tile.source.is_external());
         // The span of a box has chunks that it does not need, and each of its blocks fetches many at once.
         if !is_external || !plan.range.selection.is_contiguous() {

@@ -97,6 +97,10 @@ impl Outline {
 }
 
 impl Origin {
+    pub(super) fn is_external(&self) -> bool {
+        matches!(self, Self::Committed(it) if it.id().series().is_external())
+    }
+
     fn id(&self) -> ExtentId {
         match self {
             Self::Committed(location) => location.id(),

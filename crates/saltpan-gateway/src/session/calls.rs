@@ -15,6 +15,7 @@ use super::work::{MIN_TIMEOUT_MS, Work, until_cancelled, with_timeout};
 use super::{beginning, external, pinning, reading, writing};
 use crate::admission::Term;
 use crate::governor::ClaimRequest;
+use crate::teams::OwnSteps;
 
 /// Whether a call may wait for long, and so can be cancelled.
 pub(super) fn waits(call: &Call) -> bool {
@@ -47,6 +48,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Accesses { .. }
             | Call::Purged { .. }
             | Call::Givers
+            | Call::ExternalMask { .. }
             | Call::Histories { .. }
             | Call::Schedules { .. }
             | Call::Doubts { .. }
@@ -112,6 +114,7 @@ pub(super) fn start(
         Call::Stage { range, packed, fetches, under } => {
             external::stage(shared, range, packed, fetches, under)
         }
+        Call::ExternalMask { range, packed } => external::mask(shared, range, packed),
         Call::Archive { txn, step } => external::archive(&shared, txn, step),
         Call::Clear { range } => writing::clear(&shared, range),
         Call::Commit { txn, within_ms } => {
@@ -199,8 +202,13 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
             let charge = session.share.charge(TICKET_BYTES, Term::Long)?;
             Ok(Reply::Ticket(session.tickets.keep(engine.ticket(&session.author()).await?, charge)))
         }
-        Call::Catalog { ticket, change, expected } => {
-            let (ticket, deleted) = (session.tickets.take(ticket)?, session.passing.note(&change));
+        Call::Catalog { ticket, change, expected, standing } => {
+            let (ticket, caller) = (session.tickets.take(ticket)?, (user.uid, &session.caller));
+            let steps = OwnSteps::find(&session.gateway.teams, caller, standing, None);
+            if !steps.is_empty() {
+                Box::pin(steps.check_change(engine, &change)).await?;
+            }
+            let deleted = session.passing.note(&change);
             let is_creation = change.only_creates_an_array();
             let done = engine.redeem(ticket, change, expected).await;
             deleted.iter().for_each(|name| session.passing.forget(name));

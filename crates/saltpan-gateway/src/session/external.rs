@@ -54,6 +54,16 @@ pub(super) fn stage(
     Ok(txn.unless_forgotten(work.boxed()))
 }
 
+pub(super) fn mask(session: Arc<Session>, at: RangeRef, packed: Range<u64>) -> Result<Work> {
+    let (txn, range) = session.transactions.range(at)?;
+    let asked = txn.clone();
+    let work = async move {
+        let _turn = session.share.loads.acquire().await;
+        Ok(Reply::Mask(asked.engine.external_mask(range, packed).await?.into()))
+    };
+    Ok(txn.unless_forgotten(work.boxed()))
+}
+
 pub(super) fn archive(session: &Session, txn: Handle, step: Step) -> Result<Work> {
     let txn = session.transactions.get(txn)?;
     let asked = txn.clone();

@@ -7,11 +7,14 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use saltpan_engine::{BeginRequest, UnsavedSteps};
+use saltpan_engine::{BeginRequest, Engine, UnsavedSteps};
 use saltpan_proto::directory::SeenLength;
 use saltpan_proto::lineage::{MOST_GENERATIONS, lineage};
 use saltpan_proto::team::{Leave, Standing, unsaved_length};
-use saltpan_proto::{ArrayId, Declared, Intent, Opened, Result, TxnId, Version};
+use saltpan_proto::{
+    ArrayId, ArrayListing, CatalogChange, Declared, Error, Intent, Opened, PASSING_PREFIX, Reason,
+    Result, TxnId, Version,
+};
 
 use super::Teams;
 
@@ -95,6 +98,36 @@ impl OwnSteps {
         steps.flat_map(|it| it.lengthened(at)).collect()
     }
 
+    /// Fails if a change to the catalog would keep or cut an array as it was at the last save.
+    pub async fn check_change(&self, engine: &Engine, change: &CatalogChange) -> Result<()> {
+        let missed = |at| &self.written(at) | &self.lengthened(at);
+        match change {
+            CatalogChange::Reflink { source, version, .. }
+                if missed(Some(*version)).contains(source) =>
+            {
+                Err(unsaved("the array that is copied"))
+            }
+            // One that only pins a version is read through begins, which are checked.
+            CatalogChange::CreateSnapshot { name, prefix } if !name.starts_with(PASSING_PREFIX) => {
+                check_none_under(engine, prefix, &missed(None)).await
+            }
+            CatalogChange::Truncate { lengths } | CatalogChange::Revise { lengths, .. } => {
+                // The save would put the rows back, so no leave to see old lengths helps.
+                let mut changed = self.written(None);
+                changed.extend(self.steps.iter().flat_map(|it| it.lengthened(None)));
+                for (name, _) in lengths {
+                    check_none_under(engine, name, &changed).await?;
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn written(&self, at: Option<Version>) -> BTreeSet<ArrayId> {
+        self.steps.iter().flat_map(|it| it.written(at)).collect()
+    }
+
     /// Fails if a range that has been `opened` would be another one with the rows that the steps have appended.
     pub fn check_lengths(&self, request: &BeginRequest, opened: &[Opened]) -> Result<()> {
         let lengthened = self.lengthened(request.at);
@@ -109,4 +142,26 @@ impl OwnSteps {
         }
         Ok(())
     }
+}
+
+/// Fails if one of the `changed` arrays has this name, or lies under it.
+async fn check_none_under(engine: &Engine, name: &str, changed: &BTreeSet<ArrayId>) -> Result<()> {
+    let mut listing = ArrayListing { prefix: name.into(), ..ArrayListing::default() };
+    while !changed.is_empty() {
+        let page = engine.arrays(listing.clone()).await?;
+        if let Some(array) = page.items.iter().find(|it| changed.contains(&it.id)) {
+            return Err(unsaved(&format!("{:?}", array.spec.name)));
+        } else if page.is_last {
+            break;
+        }
+        listing.after = Some(page.last);
+    }
+    Ok(())
+}
+
+fn unsaved(array: &str) -> Error {
+    Reason::NotRepeatable.error(format!(
+        "steps that are not saved yet have changed {array}, and a copy, a snapshot or a truncation \
+         would miss that; make it in the step after a save, or once the loop has ended"
+    ))
 }

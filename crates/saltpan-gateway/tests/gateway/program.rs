@@ -134,7 +134,12 @@ impl Program {
 
     pub fn change(&mut self, change: CatalogChange) -> Result<Reply> {
         let Reply::Ticket(ticket) = self.call(Call::Ticket)? else { panic!("not a ticket") };
-        self.call(Call::Catalog { ticket, change, expected: Vec::new() })
+        self.call(Call::Catalog {
+            ticket,
+            change,
+            expected: Vec::new(),
+            standing: Default::default(),
+        })
     }
 
     pub fn create(&mut self, name: &str, blocks: u64, mode: u16) -> ArrayId {

@@ -27,7 +27,15 @@ pub fn tickets(attacker: &mut Attacker) -> Attempt {
                 {
                     let (name, mode) = (name.clone(), Some(0o640));
                     let change = CatalogChange::SetAccess { name, owner: None, group: None, mode };
-                    node.flood(1024, Call::Catalog { ticket, change, expected: Vec::new() })?;
+                    node.flood(
+                        1024,
+                        Call::Catalog {
+                            ticket,
+                            change,
+                            expected: Vec::new(),
+                            standing: Default::default(),
+                        },
+                    )?;
                 }
             }
         }
@@ -131,7 +139,15 @@ pub fn array_flood(attacker: &mut Attacker) -> Attempt {
                     let attrs = calls::attrs(fresh(), attrs_bytes);
                     calls::create(ArraySpec { attrs, ..calls::spec(&name, &[1; 32]) })
                 };
-                node.flood(256, Call::Catalog { ticket, change, expected: Vec::new() })?;
+                node.flood(
+                    256,
+                    Call::Catalog {
+                        ticket,
+                        change,
+                        expected: Vec::new(),
+                        standing: Default::default(),
+                    },
+                )?;
             }
         }
     })

@@ -170,7 +170,15 @@ fn call(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         9 => {
             let locate = calls::locate(range, dice.extreme());
             let salvage = Call::Salvage { range, saved: run(dice), slot };
-            dice.pick(&[Call::Abort { txn }, Call::GiveUp { txn }, Call::Account, locate, salvage])
+            let mask = Call::ExternalMask { range, packed: run(dice) };
+            dice.pick(&[
+                Call::Abort { txn },
+                Call::GiveUp { txn },
+                Call::Account,
+                locate,
+                salvage,
+                mask,
+            ])
         }
         10 => calls::wait(dice.pick(arrays), index(dice), dice.extreme(), Some(dice.below(50))),
         _ => {

@@ -209,6 +209,9 @@ pub enum Maintenance {
     EndAttempts { node: NodeId },
     /// What a schedule has due could not be done. It is ignored if the schedule has moved on from that turn.
     ScheduleFailed { key: crate::schedule::ScheduleKey, turn: Version, why: String },
+    /// The pool has been renumbered, so it may be a copy whose original maps its stores. None that exists is
+    /// ever released.
+    ForgetStores,
 }
 
 /// The thread that waits for or holds a lock. A cycle of owners is a deadlock.
@@ -302,7 +305,7 @@ pub struct Remap {
     pub series: Vec<Series>,
     pub incarnations: Vec<(NodeId, Incarnation)>,
     /// Present if the series is in a store of an archive. Each piece that has not been written since
-    /// `read_at` is then remapped whole, even if it has holes or has been compacted since.
+    /// `read_at` is then remapped but for its holes, even if it has been compacted since.
     #[serde(default)]
     pub archival: Option<Archival>,
 }

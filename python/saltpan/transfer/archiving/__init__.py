@@ -4,10 +4,9 @@ The node writes, checks and swaps the chunks: see crates/saltpan-proto/src/archi
 chooses the arrays, and describes them in Zarr's terms.
 """
 
-import contextlib
 import json
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Set
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any, NamedTuple
 
@@ -47,7 +46,7 @@ def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = F
         progress: Show progress bars.
 
     Raises:
-        Unavailable: Because of a change meanwhile, some bytes still rest on other files or stores.
+        Unavailable: Because of a change meanwhile, some bytes may still rest on other files.
     """
     from saltpan.transfer.archiving import _metadata  # Zarr is optional.
 
@@ -86,37 +85,48 @@ def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = F
             [*threads.map(take, inner)]
             take(root)
             repeat("Swap", "freeing", sum(it.nbytes for it in leaving.values()))
-        arrays = [Array(pool, it.data._describe()) for it in leaving.values()]
-    archived_bytes = _count_archived(arrays, opened["url"])
-    now = [it for it in pool._tree(name, with_attrs=False).arrays if it.name in leaving]
-    left_bytes = sum(it.written_bytes - it.external_bytes for it in now)
+    archived_bytes, left_bytes = _count(
+        pool, name, {it.data._id for it in leaving.values()}, opened["url"]
+    )
     return Archived(opened["url"], archived_bytes, left_bytes)
 
 
-def _count_archived(arrays: Iterable[Array], url: str) -> int:
-    """The bytes that rest on a store. A success says that no other file is needed, so it raises."""
+def _count(pool: Pool, name: str, sent: Set[int], url: str) -> tuple[int, int]:
+    """The bytes under a name that rest on a store, and those of the `sent` arrays still on flash.
+
+    A success says that nothing under the name needs another file, so it raises unless that is sure.
+    """
     place = os.path.realpath(url) if os.path.isabs(url) else url
-    total, strays = 0, {}
-    for array in arrays:
-        with contextlib.suppress(NotFound):
-            external, archived = resting_bytes(array, [], [place])
-            total += archived
-            if external > archived:
-                strays[array.name] = external - archived
+    advice = "keep their old files and stores, and archive it again"
+    moved = Unavailable(
+        f"arrays of {name!r} were moved or deleted while they were archived, so they cannot be "
+        f"checked; {advice} by its present name"
+    )
+    now, total, strays = pool._tree(name, with_attrs=False).arrays, 0, {}
+    if sent - {it.id for it in now}:
+        raise moved
+    for info in (it for it in now if it.external_bytes):
+        try:
+            external, archived = resting_bytes(Array(pool, info), [], [place])
+        except NotFound as error:
+            raise moved from error
+        total += archived
+        if external > archived:
+            strays[info.name] = external - archived
     if strays:
         raise Unavailable(
             f"{sum(strays.values()):,} bytes of {', '.join(map(repr, strays)):.500} still rest on "
-            "other files or stores, since their chunks changed while they were archived; keep "
-            "those files, and archive it again"
+            f"other files or stores, since they changed while they were archived; {advice}"
         )
-    return total
+    return total, sum(it.written_bytes - it.external_bytes for it in now if it.id in sent)
 
 
 def _leaves_flash(variable: Variable, name: str) -> bool:
-    """To open a dataset reads its coordinates, which must not need the archive."""
+    """To open a dataset reads its coordinates, so those that are on flash stay there."""
     is_label = not variable.shape or variable.dims == (variable.name,)
+    stays = variable.scratch or (is_label and not variable.data.external_bytes)
     is_inside = variable.data.name.startswith(f"{name}/".lstrip("/"))
-    return variable.data.name == name or (is_inside and not is_label and not variable.scratch)
+    return variable.data.name == name or (is_inside and not stays)
 
 
 def _repeat(take: Callable[[str], Any], step: str, advance: Callable[[int], Any]) -> None:

@@ -3,10 +3,11 @@
 import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice
-from typing import NamedTuple
+from itertools import islice, pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from tqdm import tqdm
 
 from saltpan._indexing import slabs
@@ -15,6 +16,7 @@ from saltpan.errors import NotFound, RangeLost
 from saltpan.pool import Pool
 
 _STAGED_BYTES, _KEPT_BYTES, _COPIED_BYTES = 1 << 30, 128 << 20, 2 << 20
+_MASKED_BYTES, _BOXES_AT_ONCE = 2 << 20, 64
 
 _Box = tuple[slice, ...]
 
@@ -134,17 +136,58 @@ def _read(array: Array, slab: _Box) -> Staged:
 
 
 def _keep(array: Array, slab: _Box) -> Staged:
-    """The lock keeps a writer's newer values from being overwritten with the files'."""
-    with array.update(slab).copying() as updating:
-        native, item_bytes = updating._opened().native, array.dtype.itemsize
-        size, kept = math.prod(updating.shapes[0]) * item_bytes, 0
-        for start in range(0, size, _COPIED_BYTES):
-            stop = min(size, start + _COPIED_BYTES)
-            if external := native.stage(0, (start, stop), False)[0]:
-                native.read_into(0, start, values := np.empty(stop - start, "u1"))
-                native.write_from(0, start, values)
-                kept += external
+    """What is unwritten stays so. Without any, whole runs are written, to keep the map small."""
+    is_dense = array.written_bytes == array.nbytes
+    boxes, kept = iter([slab]) if is_dense else _external_boxes(array, _spans(array, slab)), 0
+    while some := [*islice(boxes, _BOXES_AT_ONCE)]:
+        kept += _write_back(array, some)
     return Staged(kept, kept)
+
+
+def _write_back(array: Array, boxes: Sequence[_Box]) -> int:
+    """The locks keep a writer's newer values from being overwritten with the files'."""
+    with array.pool.transaction(*map(array.update, boxes)).copying() as updating:
+        native, kept = updating._opened().native, 0
+        for number, shape in enumerate(updating.shapes):
+            size = math.prod(shape) * array.dtype.itemsize
+            for start in range(0, size, _COPIED_BYTES):
+                stop = min(size, start + _COPIED_BYTES)
+                if external := native.stage(number, (start, stop), False)[0]:
+                    native.read_into(number, start, values := np.empty(stop - start, "u1"))
+                    native.write_from(number, start, values)
+                    kept += external
+    return kept
+
+
+def _external_boxes(array: Array, spans: list[range]) -> Iterator[_Box]:
+    """Boxes that have all the elements of these spans which rest on files, and no others."""
+    shape, mask = [*map(len, spans)], None
+    size = math.prod(shape) * array.dtype.itemsize
+    with array.read(_box(spans)).copying() as reading:
+        native = reading._opened().native
+        if not (external := native.stage(0, (0, size), False)[0]):
+            return
+        if external < size <= _MASKED_BYTES:
+            mask = np.frombuffer(native.external_mask(0, (0, size)), "u1")
+    if mask is not None:
+        bits = np.unpackbits(mask, count=size, bitorder="little").reshape(*shape, -1)
+        yield from _boxes_of(np.asarray(bits.any(axis=-1)), spans)
+    elif external < size and (halves := _halves(spans)):
+        for half in halves:
+            yield from _external_boxes(array, half)
+    else:
+        yield _box(spans)
+
+
+def _boxes_of(mask: NDArray[Any], spans: list[range]) -> Iterator[_Box]:
+    """Neighbours along an axis share a box if they are alike along all later ones."""
+    if mask.all():
+        yield _box(spans)
+    elif mask.any():
+        differs = (mask[1:] != mask[:-1]).reshape(len(mask) - 1, mask[0].size).any(axis=1)
+        for start, stop in pairwise([0, *(np.flatnonzero(differs) + 1).tolist(), len(mask)]):
+            for rest in _boxes_of(mask[start], spans[1:]):
+                yield (*_box([spans[0][start:stop]]), *rest)
 
 
 class _Part:
@@ -157,8 +200,7 @@ class _Part:
     def __init__(self, work: Callable[[Array, _Box], Staged], array: Array, slab: _Box) -> None:
         self._work, self._array = work, array
         self.sums, self.lost_bytes, self.faults = np.zeros(2, np.int64), 0, dict[str, RangeLost]()
-        parts = (*slab, *[slice(None)] * len(array.shape))
-        spans = [range(length)[part] for length, part in zip(array.shape, parts, strict=False)]
+        spans = _spans(array, slab)
         self.size = math.prod(map(len, spans)) * array.dtype.itemsize
         self._take(spans)
 
@@ -166,16 +208,14 @@ class _Part:
         if isinstance(done := self._try(self._work, spans), Staged):
             self.sums += done
             return
-        axis = next((axis for axis, span in enumerate(spans) if len(span) > 1), None)
         # A file gives a box, so it gives all that lies between two opposite corners.
         corners = ([it[:1] for it in spans], [it[-1:] for it in spans])
         probe = _read if self._work is _keep else _fetch
-        if axis is None or all(self._try(probe, it) == done for it in corners):
+        if not (halves := _halves(spans)) or all(self._try(probe, it) == done for it in corners):
             self.lost_bytes += external_bytes(self._array, _box(spans))
             return
-        middle = len(spans[axis]) // 2
-        for half in (spans[axis][:middle], spans[axis][middle:]):
-            self._take([*spans[:axis], half, *spans[axis + 1 :]])
+        for half in halves:
+            self._take(half)
 
     def _try(self, work: Callable[[Array, _Box], Staged], spans: list[range]) -> Staged | str:
         """What the work gives, or what is wrong with a file."""
@@ -191,3 +231,18 @@ class _Part:
 
 def _box(spans: list[range]) -> _Box:
     return tuple(slice(it.start, it.stop) for it in spans)
+
+
+def _spans(array: Array, slab: _Box) -> list[range]:
+    parts = (*slab, *_whole(array))
+    return [range(length)[part] for length, part in zip(array.shape, parts, strict=False)]
+
+
+def _halves(spans: list[range]) -> list[list[range]]:
+    """Cut along the first axis that can be. One element has none."""
+    for axis, span in enumerate(spans):
+        if middle := len(span) // 2:
+            return [
+                [*spans[:axis], it, *spans[axis + 1 :]] for it in (span[:middle], span[middle:])
+            ]
+    return []

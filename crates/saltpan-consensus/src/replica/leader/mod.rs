@@ -88,12 +88,16 @@ impl Leadership {
     /// Logs the addresses with which the pool has restarted, ahead of all else.
     pub fn log_renumbering(&mut self, cx: &Context, state: &StateMachine) {
         let Some(addresses) = cx.shared.view.lock().renumbering.clone() else { return };
+        let mut moves = Vec::new();
         for (&node, member) in &state.directory.membership().members {
             let address = addresses.get(&node).cloned().unwrap_or_default();
-            if address != member.address {
-                self.pipeline.stage(Maintenance::Move { node, address });
-            }
+            moves
+                .extend((address != member.address).then_some(Maintenance::Move { node, address }));
         }
+        if !moves.is_empty() {
+            self.pipeline.stage(Maintenance::ForgetStores);
+        }
+        moves.into_iter().for_each(|it| self.pipeline.stage(it));
     }
 
     /// A node's move must have been applied first. That fences the process at its old address, which

@@ -93,6 +93,10 @@ impl Stack {
         self.by_region.meeting(region).into_iter().flat_map(|(_, all)| all).cloned()
     }
 
+    pub fn arrays(&self) -> impl Iterator<Item = ArrayId> {
+        self.by_region.arrays()
+    }
+
     pub fn has_array(&self, array: ArrayId) -> bool {
         self.by_region.has_array(array)
     }

@@ -149,6 +149,15 @@ impl UnsavedSteps {
         if self.0.is_after(at) { BTreeSet::new() } else { self.0.state.lock().lengthened.clone() }
     }
 
+    /// Likewise the arrays that they have written to.
+    pub fn written(&self, at: Option<Version>) -> BTreeSet<ArrayId> {
+        if self.0.is_after(at) {
+            BTreeSet::new()
+        } else {
+            self.0.state.lock().past.arrays().collect()
+        }
+    }
+
     /// Stages all that this node has of the steps that have ended, once. `pid` is the calling rank's.
     pub async fn save(&self, user: &User, pid: u32) -> Result<()> {
         let save = async || {

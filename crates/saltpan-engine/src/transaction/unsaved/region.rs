@@ -141,6 +141,11 @@ impl<T: Default> RegionMap<T> {
         found
     }
 
+    /// Those of which it has ever had a region.
+    pub fn arrays(&self) -> impl Iterator<Item = ArrayId> {
+        self.0.keys().copied()
+    }
+
     /// Whether it has ever had a region of this array.
     pub fn has_array(&self, array: ArrayId) -> bool {
         self.0.contains_key(&array)
