@@ -16,6 +16,7 @@ A reader that names a version which is gone now gets the reason `NotKept` at onc
 
 **Wrong guesses.** The windows of [absent readers](absent-readers.md) hold up: a pin is either in the last report or at a version from its horizon on, and a leader without a report keeps everything.
 A claim that waits for the holders of a starting pool lost nothing either, and nor did a single claim during a partition.
+One run of that seed after the fix broke no promise.
 Neither lead's record was kept, so that these were their causes is not shown. The record's episode has two of five nodes away for 25 s, where a release for room is allowed, and its judge objected only to the time.
 
 **Left.** A first read waits only 1 s for the leader to hear that its node has readers. If the same leader hears nothing more before the node's process exits, it keeps nothing.

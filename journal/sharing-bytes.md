@@ -68,6 +68,16 @@ A hidden restore could go up to twice the quota, which a user who is over it alr
 The load moves these more than the change does. By `perf`, the first version took the leader 1.1 CPU-s for the million runs, spread evenly.
 **So "under a second at any size" holds for bytes, and not for maps of over about 300,000 pieces or groups of over about 300 arrays.**
 
+Later, 90% of the time for 1,000 arrays turned out to be waits for commits: for each array, a write that marks it as written, and the `Reflink`. An array that is stored in full needs no mark.
+Five stand-ins at a load of about 90, the four cases in turn, three times:
+
+| 1,000 arrays | 16 threads, s | 64 threads, s |
+|---|--:|--:|
+| Each is marked | 2.68 (2.55 to 2.72) | 1.60 (1.42 to 1.78) |
+| None is | 1.46 (1.35 to 1.56) | 1.05 (0.96 to 1.13) |
+
+Both changes are in. The time still grows with the arrays and with the map; many `Reflink`s in one command were not tried.
+
 `diff` asks the directory whether a range is mapped alike, and halves it if not. Its first version took 110 s for the 65,536 tiles. The source and the clone had been joined into
 other mosaics, clipping every member ran out of steps at every level, and so all 4 GiB were read. It now drops equal entries, then equal members, and clips only the rest: 0.045 s.
 

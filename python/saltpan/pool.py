@@ -246,7 +246,7 @@ class Pool(Client):
         or the umask allows. Scratch arrays are really copied, into arrays that are protected.
 
         Its time depends on the source's map, and not on its size: over a second from about 300,000
-        pieces or 300 arrays. `saltpan cp --help` says what it costs in quota.
+        pieces or 1,000 arrays. `saltpan cp --help` says what it costs in quota.
         """
         from saltpan.housekeeping._clone import clone  # That package is built on this module.
 

@@ -20,7 +20,7 @@ from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
 _ATTEMPTS = 3
-_THREADS = 16
+_THREADS = 64
 """Each array takes a commit, and the directory syncs those that come together at once."""
 
 

@@ -154,9 +154,10 @@ def _check_not_lost(copy: Array, name: str) -> None:
 
 def take_bytes(saved: SavedArray, old: Array, copy: Array) -> None:
     """Give an empty array a snapshot's bytes. They are shared, unless only the old are scratch."""
-    if not _written.is_unwritten(old):
-        _written.mark_written(saved, copy)
     size = math.prod(saved.shape)
+    # Bytes that cover the copy mark it themselves, which saves a transaction.
+    if old.written_bytes != size * saved.item_bytes and not _written.is_unwritten(old):
+        _written.mark_written(saved, copy)
     if old.scratch == copy.scratch:
         _reflink(old, copy, range(size))
     elif size:
