@@ -1,4 +1,4 @@
-"""A batch's abort that is lost with the whole pool."""
+"""A batch's end or abort that is lost with its node, or with the whole pool (FIN3, RCK9)."""
 
 import signal
 import time
@@ -28,7 +28,6 @@ PROGRAM = """
 """
 
 
-@pytest.mark.open_bug("FIN3", shows="often")
 @pytest.mark.parametrize("case", ["crash", "control"])
 def test_an_aborted_batch_gives_its_thread_no_deadlock(start_pool, monkeypatch, case: str) -> None:
     monkeypatch.delenv("SALTPAN_RESTART_WAIT")
@@ -47,3 +46,32 @@ def test_an_aborted_batch_gives_its_thread_no_deadlock(start_pool, monkeypatch, 
     printed = program.finish()
     assert printed.endswith("{0, 2}")
     assert "Deadlock" not in printed
+
+
+def test_a_batch_whose_end_call_died_with_its_node_can_be_run_again(
+    start_pool, monkeypatch
+) -> None:
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+    stand_ins = start_pool(5)
+    program = stand_ins.start(
+        3,
+        """
+        a = pool.create("a", 8, "u1")
+        try:
+            with pool.batch() as batch:
+                with pool.transaction(a.write(np.s_[:6]), batch=batch) as (view,):
+                    view[:] = 1
+                input("staged\\n")
+        except saltpan.OutcomeUnknown as error:
+            with a.write(np.s_[:4]) as view:
+                view[:] = 2
+            print(pool.outcome(error.id), *a[:])
+        """,
+    )
+    program.hear()
+    stand_ins.signal(signal.SIGSTOP, 3)
+    program.tell()
+    time.sleep(1)
+    stand_ins.kill(3)
+    stand_ins.up()
+    assert program.finish().endswith("refused 2 2 2 2 0 0 0 0")

@@ -334,6 +334,9 @@ impl Pool {
         ranges: &[(Declared, Hints)],
         options: BeginOptions,
     ) -> Result<Transaction> {
+        if ranges.iter().any(|(declared, _)| declared.intent.writes()) {
+            self.connection.settle_cut_off(session, patience_for(options.timeout))?;
+        }
         let remote = Remote::new(&session.link);
         let call = Call::Begin {
             txn: remote.handle,

@@ -715,6 +715,9 @@ impl Drop for Open {
         if copies.is_declined {
             link.memory.crowded_copies_bytes.fetch_sub(copies.bytes, Ordering::Relaxed);
         }
+        if let Some((id, _)) = self.batch.filter(|_| link.is_broken()) {
+            self.renewals.connection.note_cut_off(id);
+        }
     }
 }
 

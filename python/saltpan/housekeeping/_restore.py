@@ -162,7 +162,8 @@ class Restore:
                 kind = "an array" if is_group else "a group"
                 raise AlreadyExists(f"{name!r} is now {kind}; move it or delete it, {advice}")
             if not (is_group or self._overwrite):
-                raise AlreadyExists(f"{name!r} exists; delete it, {advice}")
+                replacing = "replace it in one step (`--overwrite`, for a backup)"
+                raise AlreadyExists(f"{name!r} exists; {replacing}, {advice}")
         for name in live.arrays.keys() & self._outer_names():
             raise AlreadyExists(f"{name!r} is an array; move it or delete it, {advice}")
 

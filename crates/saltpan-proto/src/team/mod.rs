@@ -325,7 +325,9 @@ pub struct Post {
 pub enum Break {
     #[error("rank {0} has exited; see its output")]
     RankLeft(u32),
-    #[error("node {0} was lost or restarted; `saltpan run --restartable` outlives that")]
+    #[error(
+        "node {0} was lost or restarted; `saltpan run` starts the job again if it was given `--restartable`"
+    )]
     NodeLost(NodeId),
     #[error("one rank asked for {0} and another for {1}; all must make the same calls")]
     Mismatch(Op, Op),
