@@ -27,6 +27,21 @@ fn a_leader_whose_flash_is_a_little_late_every_time_gives_way() {
 }
 
 #[test]
+fn a_leader_whose_flash_stalls_gives_way_although_all_have_just_done_so() {
+    for_seeds(0..4, async |world| {
+        let pool = Pool::up(world, 3).await;
+        for _ in 0..5 {
+            let leader = pool.leader().unwrap();
+            pool.nodes[leader].disk.set_hung(true);
+            assert!(!keeps_the_lead(&pool, leader, seconds(2)).await);
+            pool.nodes[leader].disk.set_hung(false);
+            pool.write(leader, seconds(2)).await.unwrap();
+            pool.await_health(seconds(5)).await;
+        }
+    });
+}
+
+#[test]
 fn a_leader_stays_if_all_flash_is_as_slow() {
     for_seeds(0..4, async |world| {
         let pool = Pool::up(world, 5).await;

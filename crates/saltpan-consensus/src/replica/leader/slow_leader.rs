@@ -18,6 +18,8 @@ use crate::voter_set::{VoterSet, raft_id};
 const LATE_FLASH_TICKS: u64 = 4;
 /// By how much the time that it is late may outgrow the time that it is not.
 const MAX_LATENESS_TICKS: u64 = 12;
+/// Its flash has stalled once it has lacked one such entry for this long. Any successor is then a cure.
+const STALLED_FLASH_TICKS: u64 = 20;
 /// A write lags if it takes this long, and this many times as long as the others take to commit it.
 const LAGGING_WRITE: Duration = Duration::from_millis(40);
 const SLOWDOWN: u32 = 4;
@@ -38,7 +40,7 @@ const ROUND_EVERY_TICKS: u64 = 10;
 const HAND_OVER_TICKS: u64 = 10;
 /// If all are equally slow, a new leader is no cure. So a node that has never seen a quick round
 /// in this leadership, that only its peers find slow, or whose successors have all just led, gives way
-/// only this often.
+/// only this often, unless its flash has stalled.
 const RESPITE_TICKS: u64 = 600;
 
 /// Why a leader should give way.
@@ -163,6 +165,10 @@ impl SlowLeaderDetector {
         }
     }
 
+    fn has_flash_stalled(&self, now: u64) -> bool {
+        self.awaited.is_some_and(|(_, since)| now - since > STALLED_FLASH_TICKS)
+    }
+
     fn complaint(&mut self, now: u64, committed: u64, persisted: u64) -> Option<Complaint> {
         let awaited = self.awaited.filter(|&(index, _)| index > persisted);
         self.awaited = awaited.or((committed > persisted).then_some((committed, now)));
@@ -198,7 +204,8 @@ impl SlowLeaderDetector {
         let faltered =
             transport.resumed_since(now.saturating_sub(MAX_SLOW_LINK_TICKS).max(settled_at));
         let complaint = self.complaint(now, raft.committed(), raft.persisted());
-        let is_rested = hand_over.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS);
+        let is_rested = self.has_flash_stalled(now)
+            || hand_over.gave_way_at.is_none_or(|then| now - then > RESPITE_TICKS);
         let is_fitful = faltered > VOTERS / 2 || self.recent_slow_ticks(now) > MAX_SLOW_LINK_TICKS;
         let complaint = complaint.or((is_rested && is_fitful).then_some(Complaint::SlowLink));
         let keeps_stopping = self.stops.handle_tick(cx.now());
