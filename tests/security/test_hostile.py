@@ -35,8 +35,6 @@ def attack(dir: Path, *options: str) -> dict:
     command = [sys.executable, "-m", "hostile", dir, "--seed", "1", *options]
     done = subprocess.run(command, cwd=Path(__file__).parents[1])
     summary = json.loads((dir / "summary.json").read_text())
-    if any(violation["check"] != "pause" for violation in summary["violations"]):
-        pytest.fail(f"more than a pause: {summary['violations']}")
     assert summary["violations"] == []
     assert done.returncode == 0
     return summary
@@ -54,7 +52,6 @@ def test_a_hostile_user_harms_no_other(second_user, public_dir, monkeypatch, rev
     assert summary["hostile_calls"]["ok"] > 1000
 
 
-@pytest.mark.open_bug("SEC39", raises=AssertionError, shows="often")
 def test_nor_by_small_reads(second_user, public_dir):
     summary = attack(public_dir / "run", "--seconds", "8", "--only", "raw-small-reads")
     assert summary["victim_commits"] > 50

@@ -61,12 +61,13 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
         }
         Request::Remake(order) => Reply::Remade(Box::pin(remake(node, &order)).await?),
         Request::Confirm { key } => acknowledge(node, key, Duration::ZERO)?,
-        Request::Read { parts, sharing } => match refer(node, &parts, sharing) {
+        Request::Read { parts, sharing, caller } => match refer(node, &parts, sharing) {
             Some(source) => Reply::Referred(source),
-            None => return read(node, parts).await,
+            None => return caller.run(read(node, parts)).await,
         },
-        Request::Pick(picks) => {
-            return Ok(Message::with_body(&Reply::Picked, picking::answer(node, picks).await?));
+        Request::Pick { picks, caller } => {
+            let picked = caller.run(picking::answer(node, picks)).await?;
+            return Ok(Message::with_body(&Reply::Picked, picked));
         }
         Request::Discard { key } => {
             node.delete_shard(key);

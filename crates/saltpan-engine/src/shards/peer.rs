@@ -11,7 +11,7 @@ use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::NodeReport;
 use saltpan_proto::{BLOCK_BYTES, Extent, Incarnation, Layout, NodeId, ShardKey, ShardName, TxnId};
-use saltpan_runtime::{Destination, Lane, Message, Service};
+use saltpan_runtime::{Caller, Destination, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -53,8 +53,9 @@ pub(super) enum Request {
     Put { key: ShardKey, synced: bool, credit: Option<u64>, payer: Payer },
     /// Asks again for the acknowledgement of a shard. Answered as `Put` is.
     Confirm { key: ShardKey },
-    /// Answered by `Parts` or `Failed`; with `sharing`, perhaps by `Referred`.
-    Read { parts: Vec<ShardPart>, sharing: Option<Sharing> },
+    /// Answered by `Parts` or `Failed`; with `sharing`, perhaps by `Referred`. It takes the `caller`'s share
+    /// of the drives.
+    Read { parts: Vec<ShardPart>, sharing: Option<Sharing>, caller: Caller },
     /// From the job that placed it, and that will never publish it. Answered by `Discarded`.
     Discard { key: ShardKey },
     /// Answered by `Report`.
@@ -76,8 +77,8 @@ pub(super) enum Request {
     Forward(Forward),
     /// From a writer that has lost a holder. Answered by `Remade` or `Failed`.
     Remake(Remake),
-    /// Answered by `Picked` or `Failed`.
-    Pick(Vec<Pick>),
+    /// Answered by `Picked` or `Failed`. It takes the `caller`'s share of the drives.
+    Pick { picks: Vec<Pick>, caller: Caller },
 }
 
 impl Request {
@@ -354,8 +355,8 @@ pub(super) async fn read_many(
     let lane = if is_small && urgency == Urgency::Demand { Lane::Urgent } else { Lane::Read };
     node.count("read_requests_sent", 1);
     let started = node.host.now();
-    let (request, has_destination) =
-        (Request::Read { parts, sharing }.to(holder, Bytes::new()), into.is_some());
+    let request = Request::Read { parts, sharing, caller: Caller::of_this_task() };
+    let (request, has_destination) = (request.to(holder, Bytes::new()), into.is_some());
     match call_into(node, holder, lane, request, into).await {
         Ok((Reply::Parts(results), mut body)) if results.len() == lens.len() => {
             if !is_small {
@@ -382,7 +383,8 @@ pub(super) async fn read_many(
 /// Has another node pick runs out of its frames.
 pub(super) async fn pick(node: &Node, holder: NodeId, picks: Vec<Pick>) -> Result<Bytes, Failure> {
     node.count("read_requests_sent", 1);
-    match call(node, holder, Lane::Read, &Request::Pick(picks)).await? {
+    let request = Request::Pick { picks, caller: Caller::of_this_task() };
+    match call(node, holder, Lane::Read, &request).await? {
         (Reply::Picked, bytes) => Ok(bytes),
         _ => Err(Failure::Unresponsive),
     }
