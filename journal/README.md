@@ -236,6 +236,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [scaling](scaling.md) | Does the campaign slow down from 8 nodes to 512? |
 | [separate-machines-0.3](separate-machines-0.3.md) | Does a sweep fill the wire, and do 32,768 ranks on 512 nodes commit within 2 s? |
 | [separate-machines-0.4](separate-machines-0.4.md) | Power cuts on format 10, and the site's ranks, lookups and storm on 512 nodes |
+| [slower-on-512-nodes](slower-on-512-nodes.md) | Why were lookups, commits and the storm slower on 512 nodes than before? |
 | [packages](packages.md) | How are the `.deb` and the `.rpm` built? |
 | [yardsticks](yardsticks.md) | How were the peers made as fast as they can be, and how far are they and the hardware's limit from 0.2? |
 | [scale-model](scale-model.md) | How does a job of 1,000 ranks and a million stripes run on one machine? |
@@ -589,6 +590,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SEC35](bug-SEC35-the-port-of-the-metrics.md) | A user who took the port of the metrics kept a node from starting |
 | [SEC38](bug-SEC38-a-quota-released-anothers-bytes.md) | One user's write over their quota killed another's paused program |
 | [SEC39](bug-SEC39-outline-in-one-entry.md) | One log entry outlined all the tiles of a batch |
+| [SEC39](bug-SEC39-floods-of-small-reads.md) | One user's flood of small reads paused others' commits |
 | [SEC40](bug-SEC40-texts-of-a-refused-revision.md) | One revision stalled every commit for two seconds |
 | [SEC41](bug-SEC41-restore-reopens.md) | A restore opened what had been closed |
 | [SEC42](bug-SEC42-purge-stops-the-backup.md) | One user's purge stopped the backup of all |
@@ -942,6 +944,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL49](bug-CL49-items-past-the-end.md) | A receive whose first item ran past its array got SIGSEGV |
 | [CNX6](bug-CNX6-tagged-attributes-in-c.md) | C and Fortran got imported attributes as tagged hexadecimal |
 | [CON60](bug-CON60-the-lead-went-round.md) | Voters that were each slow once they led passed the lead round |
+| [CON61](bug-CON61-stalled-leader-kept-its-respite.md) | A leader whose flash had stalled kept the lead, if all voters had just led |
 | [COR20](bug-COR20-shards-for-another-node.md) | A node took shards that were meant for its address's last owner |
 | [COR21](bug-COR21-a-wait-from-a-lost-version.md) | A wait from a version that a rebuild lacked saw no change |
 | [COR22](bug-COR22-a-hung-drive-stopped-the-scrub.md) | A hung drive stopped the scrub of its node's other drives |

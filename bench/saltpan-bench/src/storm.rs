@@ -102,6 +102,7 @@ impl Storm {
         }
         team.sample_metrics("after", &mut log)?;
         log.merge(self.read_back(team, field)?);
+        team.sample_metrics("checked", &mut log)?;
         team.finish()?;
         Ok(log)
     }
@@ -216,6 +217,12 @@ impl Storm {
         report.figure("storm_s", seconds);
         report.figure("saved_bytes_per_s", saved_bytes / seconds);
         report.figure("read_back_bytes_per_s", saved_bytes / log.seconds("reading", "read"));
+        if let Some(read_back) = log.interval("after", "checked") {
+            // A part that is decoded, to go round its holder, costs a read of each other data shard.
+            let share = |name| read_back.gains(name).sum() as f64 / saved_bytes;
+            report.figure("read_back_amplification", share("read_requested_bytes"));
+            report.figure("read_back_share_decoded", share("degraded_read_bytes"));
+        }
         let Some(storm) = log.interval("before", "after") else { return };
         let received = storm.gains("shards_received_bytes");
         report.figure("busiest_over_mean", received.max() as f64 / received.mean());
