@@ -93,7 +93,6 @@ Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JO
 Each was seen once, or comes from reading.
 
 - A view's version was once gone after a reboot (`tests.record`, seed 7131), and a served one after outages of 7 s. [SRV6](bug-SRV6-versions-given-up-under-a-claim.md) has ways to that, now closed; neither run was kept, so they may have had another.
-- The simulation's seed 14000609, at `b2aa233e` with [one change](swapping-around-tiles.md), broke Progress: a leader whose disk turned slow gave way after 9 s, and a begin raised `Unavailable` just before.
 - `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
 - A threaded C program that forks was once killed for memory, on a node of 256 MiB under faults.
 - After faults, users were charged up to 11.5 MiB of dead bytes on a quota of 48 MiB. Which old version kept them was not found.
