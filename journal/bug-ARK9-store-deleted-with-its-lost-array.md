@@ -21,6 +21,9 @@ A writer that is killed before its record, or that wakes after its store was del
 An array that is deleted after its table has healed loses its store, as any readable array does.
 
 The simulation asked that no store be left at the end, and two of its 24 seeds then failed: one rebuilds the directory after three losses, and one overwrites lost bytes.
-It still asks that of every run without a ruin or a forced recovery. In the others, what is left must be recorded stores, and exactly as many as the nodes report.
+A first replacement allowed stores after a ruin or a forced recovery. Seeds 14000040 and 14000120 showed that an outage of three holders does the same: reads raise `RangeLost`, and programs overwrite those bytes.
+The check now asks the directory why each store is left, and accepts that only if the run has given that reason. The nodes must report exactly as many.
+
+**Cost.** A store of which any byte is overwritten or deleted while three holders of its table are merely down stays for good, until the operator deletes it.
 
 **Tests.** `archives/test_last_copies.py::ark9_a_store_outlasts_an_array_that_is_deleted_while_its_table_is_lost`, `::ark10_a_store_outlasts_a_rebuild_from_a_log_that_lacks_it`, and `directory::stores`.

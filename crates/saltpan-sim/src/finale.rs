@@ -166,7 +166,7 @@ async fn find_leak(cluster: &Cluster, rng: &SeededRng) -> Result<(), String> {
     if directory.extents + directory.map_entries > 0 || !directory.locks.is_empty() || is_charged {
         return Err(format!("every array is deleted, but the directory has {directory:?}"));
     }
-    crate::archives::find_leak(cluster)?;
+    crate::archives::find_leak(cluster).await?;
     // Staged chunks are a cache, which nothing deletes while the flash has room.
     let has_shards = |node: &&Node| match cluster.scenario.has_archives {
         true => node.store.keys().iter().any(|key| key.name.data > 0),

@@ -7,18 +7,21 @@
 mod files;
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use saltpan_consensus::Freshness;
 use saltpan_engine::{Archiving, BeginRequest, Transaction};
 use saltpan_proto::archiving::{Member, Progress};
-use saltpan_proto::directory::LockOwner;
+use saltpan_proto::directory::{Answer, LockOwner, Query, StoreVerdict};
 use saltpan_proto::external::is_private;
-use saltpan_proto::{ArrayId, Declared, Index, Intent, Result};
+use saltpan_proto::{ArrayId, Declared, Index, Intent, Result, SeriesId};
 use saltpan_runtime::fake::{ArchiveFaults, SeededRng};
 use tokio::time::sleep;
 
 pub use self::files::Files;
 use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, operator};
+use crate::history::Excuse;
 use crate::scenario::{ARCHIVES, COLD, FLAKY};
 
 pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
@@ -79,17 +82,17 @@ async fn begin(node: &Node, ranges: Vec<Declared>) -> Result<Transaction> {
     node.engine.begin(request).await
 }
 
-/// Once every array is deleted. Only a run with a ruin or a forced recovery may leave stores, which may then
-/// be the only copies. The nodes must report exactly those.
-pub fn find_leak(cluster: &Cluster) -> Result<(), String> {
+/// Once every array is deleted. A store may be left only for a reason that this run has given, and the nodes
+/// must report exactly those.
+pub async fn find_leak(cluster: &Cluster) -> Result<(), String> {
     let Some(archives) = &cluster.archives else { return Ok(()) };
     ARCHIVES.iter().for_each(|name| archives.set_faults(name, ArchiveFaults::default()));
     let left = ARCHIVES.iter().flat_map(|name| archives.files(name)).filter(|it| is_private(it));
     let left = Vec::from_iter(left);
-    let may_keep = cluster.scenario.ends_in_ruin
-        || cluster.history().counts.contains_key("forced recoveries that were accepted");
-    let kept = left.iter().filter_map(|it| it.strip_suffix("recorded/name")).filter(|_| may_keep);
-    let kept = Vec::from_iter(kept);
+    let mut kept = Vec::new();
+    for store in left.iter().filter_map(|it| it.strip_suffix("recorded/name")) {
+        kept.extend(may_be_kept(cluster, store).await.then_some(store));
+    }
     if let Some(path) = left.iter().find(|path| !kept.iter().any(|it| path.starts_with(it))) {
         return Err(format!("an archive still has {path:?}"));
     }
@@ -97,5 +100,27 @@ pub fn find_leak(cluster: &Cluster) -> Result<(), String> {
     match cluster.running().iter().map(of_node).sum::<u64>() {
         reported if reported == kept.len() as u64 => Ok(()),
         reported => Err(format!("nodes report {reported} stores, and the archives have {kept:?}")),
+    }
+}
+
+/// Saved bytes may be called lost only in an outage or a ruin, and only a forced recovery may drop a record.
+async fn may_be_kept(cluster: &Cluster, store: &str) -> bool {
+    let name = store.split('/').nth(1).expect("it lies in the private folder");
+    let [_, writer, parts, seed] = Vec::from_iter(name.split('-'))[..] else { return false };
+    let seed = u64::from_str_radix(seed, 16).expect("the pool named it");
+    let parts = 0..parts.parse().expect("the pool named it");
+    let series = parts.map(|part| SeriesId::of_store(seed, part)).collect();
+    let query = Query::Store { writer: writer.parse().expect("the pool named it"), series };
+    let node = cluster.running().remove(0);
+    let answer = node.control.ask(query, Freshness::Newest, Duration::from_secs(5)).await;
+    let history = cluster.history();
+    match answer {
+        Ok(Answer::Store(StoreVerdict::GivenUpAsLost)) => {
+            history.disturbances.iter().any(|it| matches!(it.kind, Excuse::Outage | Excuse::Ruin))
+        }
+        Ok(Answer::Store(StoreVerdict::Unrecorded)) => {
+            history.counts.contains_key("forced recoveries that were accepted")
+        }
+        _ => false,
     }
 }
