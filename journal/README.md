@@ -106,6 +106,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [fitted-filters](fitted-filters.md) | Why had fitted filters failed, and what do they save in floating point? |
 | [disk-stalls](disk-stalls.md) | What does the virtual disk stall on, and what does it spend its time on? |
 | [idle-processors](idle-processors.md) | Why did mapping a window wait for other processors, and do larger windows help? |
+| [what-binds-k-means](what-binds-k-means.md) | What binds a sweep of compressed data from the cache, and what could a quicker decoder save? |
 | [frame-index](frame-index.md) | How is a frame found, without padding and without the directory? |
 | [repair-grace](repair-grace.md) | How long should repair wait for a reboot, and what does each wait risk? |
 | [repair-rates](repair-rates.md) | How near are repair and drains to the limit of the wire? |

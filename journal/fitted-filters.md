@@ -109,7 +109,7 @@ That count suggested two cures. They changed from sweep to sweep in one campaign
 | … and staging through the cache | 0.68 | 0.233, 0.250 |
 | Both, with windows of 4 MiB | 0.63 | 0.231, 0.242 |
 
-Sweeps get quicker as they go, and the first row came first in each round, so its lead over the others is too large by about 0.02. **I had expected 30% for k-means, and it gains nothing,** so memory traffic is not what binds it, and I do not know what does.
+Sweeps get quicker as they go, and the first row came first in each round, so its lead over the others is too large by about 0.02. **I had expected 30% for k-means, and it gains nothing,** so memory traffic is not what binds it, and I do not know what does. [A later entry](what-binds-k-means.md) has the answer.
 The clearing may be worth 5% of a late sweep, or 2% of the campaign. Its cost to a lone writer is not known. The switches are in [a patch](../bench/results/past-cache-variants.patch).
 
 ## What it costs elsewhere
