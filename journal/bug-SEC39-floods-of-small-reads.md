@@ -13,19 +13,21 @@ which gives the device 256 and keeps the others in order of arrival. Another use
 |---|---|
 | Charge such calls more of the user's `loads` | It bounds one node. Any number of nodes can read from one holder. |
 | One bound on a drive's small reads | Syncs would be quick, but a victim's reads would still queue behind the flood. |
-| **64 small reads for each user on each drive** | Chosen. A read's request now names its caller, as the directory's do. |
+| 64 small reads for each user on each drive | It cured the pauses, but a lone user's cold column took 0.16 s where it had taken 0.13, on a virtual disk. |
+| **256, and 64 for two seconds after a sync or another user's read** | Chosen. A read's request now names its caller, as the directory's do. |
 
 The machine's own disk did not show the bug this time: the longest pauses were 0.3 to 0.5 s, at a load of 160. So the pool was put on a loop device whose reads a `blkio` cgroup caps.
 `python -m hostile DIR --seed 1 --only raw-small-reads --episodes 0-1`, six nodes:
 
-| Reads a second | Before: pauses of over 1 s; the longest seen | After: the longest pause, s |
-|---|--:|--:|
-| 20,000 | 5; 1.7 s | 0.23 |
-| 10,000 | 11; 3.3 s | 0.36, 0.28 |
+| Reads a second | Before: pauses of over 1 s; the longest seen | With 64 always: the longest pause, s | As chosen |
+|---|--:|--:|--:|
+| 20,000 | 5; 1.7 s | 0.23 | 0.28 |
+| 10,000 | 11; 3.3 s | 0.36, 0.28 | 0.36, 0.32 |
 
 That cap delays reads alone. A disk on which the flood delays *syncs*, as in the first sighting, was not reproduced. The flood now has a quarter as many reads in such a device.
 
 **Tests.** `engine::a_flood_of_small_reads_waits_outside_the_drives_and_another_users_reads_pass_it`, and `security/test_hostile.py::test_nor_by_small_reads`.
 
-**Cost.** One user gets no more than 64 small reads at once from a drive: 640,000 a second if each takes 0.1 ms. That was not timed on NVMe.
+**Cost.** A cold column of 16,384 rows on one node, at a load of 90 to 330: 0.195 s against 0.160 in five pairs of runs, and 0.207 against 0.215 in six more, in which the node took 9% more processor time.
+So a lone reader may still lose a little. Beside any writer, also its own, it has 64 reads at once: 640,000 a second if each takes 0.1 ms. Neither was timed on a quiet machine, or on NVMe.
 A victim who reads the flood's own shards can still wait for a page of checksums that the flood was first to ask for.

@@ -47,6 +47,7 @@ mod recover;
 mod rewriter;
 mod shared;
 mod slab;
+mod small_reads;
 mod store;
 mod table;
 mod writer;
