@@ -56,6 +56,11 @@ None of 922 confirmed commits was lost, doubled or torn, and the job's sum was r
 
 With a planted release of another number, a job under one launcher for each node outlived a drained and a held node's upgrade, and one started on both kinds of node. Dask's work left an upgraded node.
 
+## Freezing format 10
+
+`schema.lock` fixes the tags, but not the files on flash, the codecs, an archive's store or a job's checkpoint. So `tests/formats/0.4-killed.tar.xz` is a pool that `67bbc4bd` wrote and that was killed at work,
+with clones, histories, a schedule, a group's quota, archived arrays, a stopped job and a backup. Every later release must start it, carry the job on and restore the backup.
+
 ## What is left
 
 - **The dashboard has never been opened in Grafana.** No build was to be had here. Only its queries are tested.

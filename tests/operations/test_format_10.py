@@ -1,0 +1,38 @@
+"""What release 0.4 stored opens as it is. `formats/make_format_10.py` wrote it."""
+
+import json
+import os
+from pathlib import Path
+
+from formats.contents import arrays_of
+from formats.format_10 import RUN, records_of
+from formats.releases import check_contents, old_pool, plain, unpack
+
+
+def test_a_killed_pool_starts_whole_and_its_job_goes_on(monkeypatch) -> None:
+    with old_pool("0.4-killed") as old:
+        expected = json.loads((old.dir / "expected.json").read_text())
+        old.up("--archive", f"cold=file://{old.dir}/cold")
+        check_contents(old)
+        records = records_of(old.connect(), lambda *words: old.command(*words).stdout)
+        assert plain(records) == expected["records"]
+
+        old.wait_for_health()
+        old.kill(0, 1, wipe=True)
+        check_contents(old, 4)
+        if os.geteuid() == 0:  # The job is root's.
+            old.up()
+            monkeypatch.chdir(Path("/"))
+            old.command(*RUN)
+            assert old.connect().open("job/sums")[:].tolist() == [sum(range(9))] * 2
+            logged = old.command("job", "cut", "--log").stdout
+            assert logged.splitlines() == [f"step {number}" for number in range(10)]
+
+
+def test_its_backup_is_restored_into_a_new_pool(start_pool, second_user, public_dir) -> None:
+    unpack("0.4-killed", public_dir)
+    expected = json.loads((public_dir / "expected.json").read_text())["contents"]["arrays"]
+    stand_ins = start_pool(3)
+    stand_ins.command("restore", "--backup", public_dir / "backup")
+    pool = stand_ins.connect()
+    assert plain(arrays_of(pool.open, pool.list())) == expected
