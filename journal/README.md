@@ -761,6 +761,13 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SRV2](bug-SRV2-decoded-otherwise-through-the-server.md) | xarray decoded a served variable otherwise than in the pool |
 | [SRV20](bug-SRV20-a-colleague-moved-a-private-array-in.md) | A colleague moved a private array into a served group |
 | [SRV6](bug-SRV6-versions-given-up-under-a-claim.md) | A restarted node gave up versions that its programs were claiming |
+| [AVT1](bug-AVT1-a-repeated-id-released-an-old-store.md) | A store that was the only copy was deleted once its writer's id was drawn again |
+| [AVT2](bug-AVT2-overwrite-through-a-bind-mount.md) | `export --overwrite` replaced a file in place that it saw through a bind mount |
+| [AVT3](bug-AVT3-overwrite-refused-after-a-delete.md) | An overwrite was refused just after the dataset on that file was deleted |
+| [AVT4](bug-AVT4-copies-lacked-unsaved-rows.md) | Between saves, a clone, export or backup lacked the rows that unsaved steps had appended |
+| [AVT5](bug-AVT5-a-lost-index-stops-overwrites.md) | A lost index stops every overwrite under an archive (open) |
+| [AVT6](bug-AVT6-no-note-of-a-kept-store.md) | For a day after a rebuild, nothing named the store that it lacked |
+| [AVT9](bug-AVT9-advice-to-stage-a-whole-project.md) | A refused overwrite advised copying a whole project to flash |
 | [FEA7](bug-FEA7-the-server-followed-a-stranger.md) | The server followed a stranger who took its dataset's name |
 | [FEA4](bug-FEA4-an-export-lent-a-private-array.md) | A colleague's attribute brought a private array into an export |
 | [RCK6](bug-RCK6-a-restart-changed-a-connections-user.md) | A restart changed a connection's user for good |

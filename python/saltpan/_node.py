@@ -29,14 +29,20 @@ class Pin:
         place: After how many loops a job took it, if a restart must find the same bytes in it.
         nodes: Its arrays and groups by name, if it has a place.
         lengthened: The ids of the arrays to which the job's unsaved steps had appended by then.
+        appended: The same, even if a repeatable block allows their lengths. None may be copied.
     """
 
     def __init__(
-        self, version: int, held: _native.Pin | None = None, lengthened: Iterable[int] = ()
+        self,
+        version: int,
+        held: _native.Pin | None = None,
+        lengthened: Iterable[int] = (),
+        appended: Iterable[int] = (),
     ) -> None:
         self.version = version
         self.held = held
         self.lengthened = tuple(lengthened)
+        self.appended = frozenset(appended)
         self.place = _native.note_pin(version) if held else None
         self.nodes: dict[str, _native.ArrayInfo | _native.GroupInfo] = {}
 

@@ -26,7 +26,7 @@ from saltpan._points import Box, Points, VectorIndexer
 from saltpan._revision import Revision
 from saltpan.account import format_bytes
 from saltpan.attributes import Edit
-from saltpan.errors import Error, NoSpace, NotFound, RangeLost, Refused, Unavailable
+from saltpan.errors import Error, NoSpace, NotFound, NotRepeatable, RangeLost, Refused, Unavailable
 from saltpan.history import Commit
 from saltpan.transaction import Intent, Range, Transaction
 
@@ -81,6 +81,14 @@ class Array(Node[_native.ArrayInfo]):
         lengthened = self._pin.lengthened if self._pin else self._client._connection().lengthened()
         if self._id in lengthened:
             _native.refuse_unsaved_length(self.name)
+
+    def _check_has_all_rows(self) -> None:
+        """Raises `NotRepeatable` if a copy of this snapshot's array would lack such rows."""
+        if self._pin and self._id in self._pin.appended:
+            raise NotRepeatable(
+                f"steps that are not saved yet have appended to {self.name!r}, and a copy would "
+                "lack their rows; make it in the step after a save, or once the loop has ended"
+            )
 
     @property
     def size(self) -> int:

@@ -413,7 +413,8 @@ class Pool(Client):
         listing, held = self._connection().pin_tree(name, reach == "around", chooser)
         if not (listing.arrays or listing.groups):
             raise NotFound(f"there are no arrays under {name!r}; see `saltpan ls`")
-        pin = Pin(listing.version, held, self._connection().lengthened())
+        appended = self._connection().appended()
+        pin = Pin(listing.version, held, appended and self._connection().lengthened(), appended)
         return Snapshot(self, None, pin, listing)
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:

@@ -1,12 +1,13 @@
 """A file or a store may be the only copy. No command may lose it, or pass it when it is bad."""
 
-import contextlib
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import netCDF4
@@ -119,6 +120,25 @@ def test_ark10_a_store_outlasts_a_rebuild_from_a_log_that_lacks_it(cold, tmp_pat
         stand_ins.connect().delete("b")
         wait_until(lambda: not known.parent.exists(), "the store that the log has to go", 120)
         assert store.exists()
+
+
+def test_avt6_a_store_that_a_rebuild_lacks_is_noted_while_the_hold_lasts(cold, tmp_path):
+    values = np.arange(10_000, dtype="i4")
+    with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
+        stand_ins.connect().create("a", values.shape, "i4")[:] = values
+        stand_ins.command("down")
+        logs = [stand_ins.dir / f"node-{node}" / "directory" for node in range(3)]
+        shutil.copytree(logs[0], tmp_path / "old")
+        stand_ins.up()
+        store = Path(archive(stand_ins.connect(), "a", to="cold").url)
+        stand_ins.command("down")
+        for log in logs:
+            shutil.rmtree(log)
+        shutil.copytree(tmp_path / "old", logs[0])
+        stand_ins.command("rebuild-directory", "--yes")
+        stand_ins.up()
+        stand_ins.command("doubts", "accept", "--everyone")
+        _assert_kept(stand_ins, store, values)
 
 
 def test_ark13_a_renumbered_pool_deletes_no_store_that_its_original_may_need(cold):
@@ -259,6 +279,84 @@ def test_ark12_an_export_guards_an_array_that_its_user_may_not_read(
             export_dataset(own, "own", path, format="classic", overwrite=True)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounts take root")
+@pytest.mark.parametrize("file", ["a.nc", "a.zarr"])
+def test_avt2_an_export_guards_a_file_that_it_sees_through_a_bind_mount(
+    stand_ins, pool, folder, tmp_path, file
+):
+    import_files(pool, [write(run := run_of(6), folder / file)], "d", in_place=True)
+    script = 'mount --bind "$1" "$2" && saltpan export d "$2/$3" --variables temp --overwrite'
+    (seen := tmp_path / "in a container").mkdir()
+    command = ["unshare", "-m", "sh", "-c", script, "sh", folder, seen, file]
+    done = subprocess.run(command, env=stand_ins.env, capture_output=True, text=True, check=False)
+    assert done.returncode
+    assert "is read in place" in done.stderr
+    np.testing.assert_array_equal(pool.open("d/depth")[:], run.depth)
+
+
+def test_avt3_an_export_replaces_the_file_of_a_dataset_that_was_just_deleted(pool, folder):
+    import_files(pool, [path := write(run_of(6), folder / "a.nc")], "new")
+    for _ in range(3):
+        import_files(pool, [path], "d", in_place=True)
+        pool.delete("d", recursive=True)
+        export_dataset(pool, "new", path, overwrite=True)
+
+
+def test_avt9_a_refusal_advises_staging_no_more_than_the_arrays_group(pool, folder):
+    import_files(pool, [path := write(run_of(6), folder / "a.nc")], "project/run", in_place=True)
+    with pytest.raises(FileExistsError, match="`saltpan stage project/run --keep`"):
+        export_dataset(pool, "project/run", path, overwrite=True)
+
+
+@pytest.mark.open_bug("AVT5", raises=saltpan.Unavailable)
+def test_a_lost_index_does_not_stop_the_overwriting_of_an_unrelated_file(cold):
+    with running(8, "--archive", f"cold=file://{cold}") as stand_ins:
+        stand_ins.wait_for_health()
+        voters = {it["id"] for it in stand_ins.status()["nodes"] if it["voter"]}
+        others, path = sorted({*range(8)} - voters), write(run_of(3), cold / "a.nc")
+        # Each index is on three nodes, so five dead ones have all of some.
+        for number in range(24):
+            import_files(stand_ins.connect(others[number % 3]), [path], f"d{number}", in_place=True)
+        stand_ins.kill(*others, *sorted(voters)[:2], wipe=True)
+        stand_ins.up()
+        wait_until(lambda: "data lost" in stand_ins.command("status", check=False).stdout, "a loss")
+        (pool := stand_ins.connect(max(voters))).create("own", 4, "f4")[:] = 1
+        for _ in range(2):
+            export_dataset(pool, "own", cold / "own.nc", overwrite=True)
+
+
+@pytest.mark.open_bug("AVT7", raises=AssertionError)
+def test_stage_keep_does_not_take_a_commit_for_each_hole(stand_ins, pool):
+    pool.create("a", (32, 64), "f4", fill_value=0)[:, ::2] = 1
+    archive(pool, "a", to="files")
+    before = stand_ins.total("commits")
+    stage(pool, "a", keep=True)
+    assert stand_ins.total("commits") - before < 10
+
+
+@pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="it takes FUSE")
+@pytest.mark.open_bug("AVT8", raises=AssertionError)
+def test_an_archive_that_hangs_does_not_delay_an_export_outside_it(stand_ins, pool, cold, tmp_path):
+    """The archive is a mount of another pool, whose processes are stopped."""
+    pool.create("a", 4, "f4")[:] = 1
+    command = ["saltpan", "mount", cold, "--", "cat"]
+    with subprocess.Popen(
+        command, env=stand_ins.env, stdin=subprocess.PIPE, start_new_session=True
+    ) as mount:
+        wait_until(cold.is_mount, "the mount")
+        with running(3, "--archive", f"cold=file://{cold}/sub") as other:
+            (own := other.connect()).create("a", 4, "f4")[:] = 1
+            export_dataset(own, "a", tmp_path / "a.nc")
+            os.killpg(mount.pid, signal.SIGSTOP)
+            try:
+                started = time.monotonic()
+                _sources.check_unused(own, [tmp_path / "a.nc"])
+                # A node gives up on an archive after 20 s.
+                assert time.monotonic() - started < 20
+            finally:
+                os.killpg(mount.pid, signal.SIGCONT)
+
+
 def test_ark11_a_node_that_has_only_seen_the_mount_point_archives_nothing(cold):
     with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
         stand_ins.connect().create("a", 1000, "f4")[:] = 1
@@ -323,9 +421,23 @@ def test_ark8_a_user_cannot_block_archiving_by_taking_the_private_name(cold, sec
     cold.parent.chmod(0o755), cold.chmod(0o1777)
     with running(3, "--archive", f"cold=file://{cold}") as stand_ins:
         (pool := stand_ins.connect()).create("a", 1000, "f4")[:] = 1
-        with as_user(second_user), contextlib.suppress(FileExistsError):
+        with as_user(second_user), pytest.raises(FileExistsError):
             (cold / f".saltpan-{pool.id}").mkdir()
         assert archive(pool, "a", to="cold").archived_bytes == 4000
+
+
+def test_ark8_a_private_folder_that_a_user_made_first_is_refused(cold, second_user):
+    cold.parent.chmod(0o755), cold.chmod(0o1777)
+    with running(3) as stand_ins:
+        (pool := stand_ins.connect()).create("a", 1000, "f4")[:] = 1
+        taken = cold / f".saltpan-{pool.id}"
+        with as_user(second_user):
+            taken.mkdir(0o700)
+        stand_ins.command("down")
+        stand_ins.up("--archive", f"cold=file://{cold}")
+        with pytest.raises(saltpan.Unavailable, match=f"{taken.name}.* must belong to"):
+            archive(pool := stand_ins.connect(), "a", to="cold")
+        assert ([*cold.rglob("*")], pool.open("a").external_bytes) == ([taken], 0)
 
 
 def test_a_chunk_that_the_caller_may_not_read_is_not_called_damaged(stand_ins, folder, second_user):

@@ -487,6 +487,43 @@ def test_snapshots_truncations_and_later_backups_do_not_take_the_last_save(
     assert pool.open("rows")[:].tolist() == ([2] if every == 1 else [0, 1, 2])
 
 
+@pytest.mark.parametrize("every", [1, 10], ids=["control", "unsaved"])
+def test_no_copy_lacks_the_rows_of_unsaved_steps(stand_ins, pool, tmp_path, every):
+    """AVT4. A repeatable block may see the last save's lengths, but not keep them."""
+    code = f"""
+        from saltpan.housekeeping import back_up
+        from saltpan.transfer import export_dataset
+        rows, empty = pool.open("g/rows"), pool.open("empty")
+        for step in team.steps(3, save_every={every}):
+            if step.number == 2:
+                with team.repeatable():
+                    assert len(rows) == (3 if {every} == 1 else 1)
+                    pool.clone("other", "allowed")
+                    for number, call in enumerate([
+                        lambda: pool.clone("g/rows", "array"),
+                        lambda: pool.clone("g", "group"),
+                        lambda: pool.clone("empty", "filled"),
+                        lambda: pool.create_snapshot("named", "g"),
+                        lambda: back_up(pool, "g", "{tmp_path}/backup"),
+                        lambda: export_dataset(pool, "g", "{tmp_path}/g.nc"),
+                    ]):
+                        try:
+                            call()
+                            assert {every} == 1, number
+                        except saltpan.NotRepeatable:
+                            assert {every} > 1, number
+            with step.transaction(rows.append(1), empty.append(1)) as (one, other):
+                one[:] = other[:] = step.number
+    """
+    for name in "g/rows", "other":
+        pool.create(name, 1, "i8")[:] = 5
+    pool.create("empty", 0, "i8")
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+    if every == 1:
+        assert pool.open("array")[:].tolist() == [5, 0, 1]
+
+
 @pytest.mark.parametrize("restarts", [False, True], ids=["plain", "restartable"])
 def test_no_process_of_the_job_is_given_such_a_length(stand_ins, pool, restarts, tmp_path):
     """UNS6. One rank's worker appends, and the other rank and both workers ask in every way."""

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
 use rustix::io::Errno;
 use saltpan_proto::external::{Fingerprint, SourceFault, SourceFile};
+use saltpan_proto::mounts::{MOUNT_TABLE, Mounts};
 use saltpan_proto::{Error, Result, User};
 
 use crate::permission::{READ, SEARCH, allows};
@@ -57,11 +58,13 @@ impl Folder {
     /// The path from here of each of these that is here. Those that have all of it give an empty one.
     pub fn inside(&self, paths: &[String]) -> Vec<String> {
         let Ok(real) = fs::canonicalize(&self.root) else { return Vec::new() };
-        let inside = |path: &String| match Path::new(path).strip_prefix(&real) {
+        let inside = |path: String| match Path::new(&path).strip_prefix(&real) {
             Ok(rest) => rest.to_str().map(String::from),
             Err(_) => real.starts_with(path).then(String::new),
         };
-        paths.iter().filter_map(inside).collect()
+        let mounts = Mounts::parse(&fs::read(MOUNT_TABLE).unwrap_or_default());
+        let seen_here = paths.iter().flat_map(|it| mounts.paths_of(it));
+        paths.iter().cloned().chain(seen_here).filter_map(inside).collect()
     }
 
     pub fn root(&self) -> &Path {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use saltpan_proto::external::{Dependent, MAX_PATHS_OF_CALL};
 use saltpan_proto::local::{Call, MAX_ACCESSES, Reply};
+use saltpan_proto::mounts::{MOUNT_TABLE, Mounts};
 use saltpan_proto::{Access, ArrayListing, Doubt, STAGING_PREFIX, SnapshotSummary, TreePage};
 
 use crate::wire::unpack;
@@ -163,6 +164,9 @@ impl Pool {
     /// Each path is an URL, or is absolute and has no link.
     #[doc(hidden)]
     pub fn find_dependent(&self, paths: &[String]) -> Result<Option<Dependent>> {
+        let mounts = Mounts::parse(&std::fs::read(MOUNT_TABLE).unwrap_or_default());
+        let origins = paths.iter().flat_map(|it| mounts.origins_of(it));
+        let paths = Vec::from_iter(paths.iter().cloned().chain(origins));
         for paths in paths.chunks(MAX_PATHS_OF_CALL) {
             let mut after = None;
             loop {

@@ -338,9 +338,9 @@ impl Directory {
             }
             Command::Hold { nodes, for_s, user } => self.hold(&nodes, for_s, &user).map(done),
             Command::Upgrade(step) => self.upgrade(&step).map(done),
-            Command::RecordStore { writer } => self.record_store(writer).map(done),
-            Command::ForgetStore { writer } => {
-                self.stores.forget(writer);
+            Command::RecordStore { writer, seed } => self.record_store(writer, seed).map(done),
+            Command::ForgetStore { writer, seed } => {
+                self.stores.forget(writer, seed);
                 Ok(Applied::Done)
             }
             Command::Barrier => Ok(Applied::Done),

@@ -14,21 +14,21 @@ use crate::outcomes::{Outcomes, TxnState};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stores {
-    /// Each by the job that wrote it.
-    recorded: OrdSet<TxnId>,
+    /// Each by the job that wrote it, and its random seed. Ids of jobs repeat once a log has gone back.
+    recorded: OrdSet<(TxnId, u64)>,
     /// The series of which bytes were deleted or overwritten while their tables were lost.
     given_up_as_lost: OrdSet<SeriesId>,
 }
 
 impl Stores {
-    pub fn forget(&mut self, writer: TxnId) {
-        self.recorded.remove(&writer);
+    pub fn forget(&mut self, writer: TxnId, seed: u64) {
+        self.recorded.remove(&(writer, seed));
     }
 
     /// For a recovery from a log that is certain up to `version`, where it had these `outcomes`. A writer that
     /// had not ended by then may have swapped bytes in commits that are missing.
     pub fn forget_unfinished(&mut self, outcomes: &Outcomes, version: Version) {
-        let has_ended = |it: &TxnId| {
+        let has_ended = |(it, _): &(TxnId, u64)| {
             it.incarnation.0 <= version.0 && outcomes.state(*it) != TxnState::Undecided
         };
         self.recorded = self.recorded.iter().copied().filter(has_ended).collect();
@@ -36,9 +36,9 @@ impl Stores {
 }
 
 impl Directory {
-    pub(crate) fn record_store(&mut self, writer: TxnId) -> Result<()> {
+    pub(crate) fn record_store(&mut self, writer: TxnId, seed: u64) -> Result<()> {
         self.check_store_writer(writer)?;
-        self.stores.recorded.insert(writer);
+        self.stores.recorded.insert((writer, seed));
         Ok(())
     }
 
@@ -58,7 +58,12 @@ impl Directory {
         }
     }
 
-    pub(crate) fn store_verdict(&self, writer: TxnId, series: &[SeriesId]) -> StoreVerdict {
+    pub(crate) fn store_verdict(
+        &self,
+        writer: TxnId,
+        seed: u64,
+        series: &[SeriesId],
+    ) -> StoreVerdict {
         let is_mapped = series.iter().any(|&id| self.series.get(id).is_some());
         if (is_mapped && !Bug::EarlyStoreDeletion.is_planted())
             || !self.verdicts().is_closed(writer)
@@ -66,7 +71,7 @@ impl Directory {
             StoreVerdict::Needed
         } else if series.iter().any(|id| self.stores.given_up_as_lost.contains(id)) {
             StoreVerdict::GivenUpAsLost
-        } else if self.stores.recorded.contains(&writer) {
+        } else if self.stores.recorded.contains(&(writer, seed)) {
             StoreVerdict::Released
         } else {
             StoreVerdict::Unrecorded

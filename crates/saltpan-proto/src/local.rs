@@ -378,7 +378,7 @@ pub enum Call {
     /// Raises the pool's format, without these drained nodes. For operators. Answers `Finalized`.
     Finalize { without: Vec<NodeId> },
     /// Looks for anything in the pool that rests on these files or folders, among the next few series `after`
-    /// one. Each is an URL, or is absolute and has no link. Answers `Dependent`.
+    /// one. Each is an URL, an [origin](crate::mounts), or is absolute and has no link. Answers `Dependent`.
     FindDependent { paths: Vec<String>, after: Option<SeriesId> },
     /// Which committed bytes lie in files, among up to [`MAX_MASKED_BYTES`](crate::external::MAX_MASKED_BYTES)
     /// of a range. Answers `Mask`.

@@ -98,6 +98,10 @@ impl Connection {
         waiting(py, || self.pool.open(name)).map(Into::into)
     }
 
+    fn appended(&self, py: Python<'_>) -> PyResult<Vec<u64>> {
+        Ok(waiting(py, || self.pool.appended())?.iter().map(|it| it.0).collect())
+    }
+
     fn lengthened(&self, py: Python<'_>) -> PyResult<Vec<u64>> {
         Ok(waiting(py, || self.pool.lengthened())?.iter().map(|it| it.0).collect())
     }

@@ -20,7 +20,8 @@ pub trait Archives: Send + Sync + 'static {
     fn names(&self) -> Vec<String>;
 
     /// For those of these paths or URLs that lie in archives: the archive's name, and the path that a
-    /// stored table would have. The paths are absolute, and have no link.
+    /// stored table would have. The paths are absolute and have no link, or are
+    /// [origins](saltpan_proto::mounts).
     async fn locate(&self, paths: &[String]) -> Result<Vec<(String, String)>>;
 
     /// Checks that `user` may send arrays to an archive.

@@ -84,6 +84,8 @@ def back_up(
         _readable(pool, name, closed) if snapshot is None else pool.open_snapshot(snapshot) as fixed
     ):
         arrays = [each for each in fixed.under(name) if not each.scratch]
+        for array in arrays:
+            array._check_has_all_rows()
         _warn_of_clones(arrays)
         saved = {each.name: SavedArray.of(each._describe()) for each in arrays}
         groups = {

@@ -45,6 +45,8 @@ def clone(pool: Pool, source: str, name: str) -> Array | Group:
 
 
 def _clone(pool: Pool, fixed: Snapshot, source: str, name: str) -> Array | Group:
+    for array in fixed.values():
+        array._check_has_all_rows()
     saved = FromSnapshot(pool, fixed)
     nodes: dict[str, Saved] = {**saved.groups}
     nodes |= {at: replace(each, scratch=False) for at, each in saved.arrays.items()}

@@ -30,9 +30,14 @@ impl Directory {
 
     fn dependent_on(&self, record: &Record) -> Dependent {
         let users = record.uses.iter().filter_map(|it| self.arrays.get(it.0));
-        let likeliest =
-            users.max_by_key(|it| (self.arrays.existing(it.id).is_ok(), it.external_bytes() > 0));
-        let array = likeliest.map(|it| self.arrays.name(it.id)).unwrap_or_default();
-        Dependent { array, is_live: record.live_bytes > 0 }
+        let likeliest = users
+            .map(|it| (self.arrays.existing(it.id).is_ok(), it.external_bytes() > 0, it.id))
+            .max();
+        let array = likeliest.map(|(.., id)| self.arrays.name(id)).unwrap_or_default();
+        // A deleted array's bytes count as live until its map has been taken apart.
+        Dependent {
+            array,
+            is_live: record.live_bytes > 0 && matches!(likeliest, Some((true, true, _))),
+        }
     }
 }

@@ -110,7 +110,9 @@ impl Directory {
                 Answer::Histories(arrays.map(|&id| self.history(user, id)).collect())
             }
             Query::Schedules { after } => Answer::Schedules(self.list_schedules(after.as_ref())),
-            Query::Store { writer, series } => Answer::Store(self.store_verdict(*writer, series)),
+            Query::Store { writer, series, seed } => {
+                Answer::Store(self.store_verdict(*writer, *seed, series))
+            }
             Query::External { after } => self.external_series(*after),
             Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),

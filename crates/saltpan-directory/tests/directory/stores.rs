@@ -7,14 +7,15 @@ use crate::pool::{Pool, piece, series_of, spec};
 
 struct Store {
     writer: TxnId,
+    seed: u64,
     series: SeriesId,
 }
 
 impl Store {
     fn open(pool: &mut Pool, seed: u64) -> Self {
         let writer = pool.txn(0);
-        pool.must(Command::RecordStore { writer });
-        Self { writer, series: SeriesId::of_store(seed, 0) }
+        pool.must(Command::RecordStore { writer, seed });
+        Self { writer, seed, series: SeriesId::of_store(seed, 0) }
     }
 
     /// Its table is on nodes 3 to 5.
@@ -33,7 +34,8 @@ impl Store {
     }
 
     fn verdict(&self, pool: &Pool) -> StoreVerdict {
-        let query = Query::Store { writer: self.writer, series: vec![self.series] };
+        let query =
+            Query::Store { writer: self.writer, series: vec![self.series], seed: self.seed };
         let Ok(Answer::Store(verdict)) = pool.directory.query(&query) else { unreachable!() };
         verdict
     }
@@ -55,9 +57,20 @@ fn a_store_is_released_once_its_writer_has_ended_and_nothing_maps_it() {
     overwrite(&mut pool, array);
     pool.restore();
     assert_eq!(store.verdict(&pool), StoreVerdict::Released);
-    pool.must(Command::ForgetStore { writer: store.writer });
-    assert!(pool.apply(Command::RecordStore { writer: store.writer }).is_err());
+    pool.must(Command::ForgetStore { writer: store.writer, seed: store.seed });
+    assert!(pool.apply(Command::RecordStore { writer: store.writer, seed: store.seed }).is_err());
     assert_eq!(store.verdict(&pool), StoreVerdict::Unrecorded);
+}
+
+/// AVT1. Ids repeat after the log has gone back.
+#[test]
+fn a_record_releases_no_other_store_whose_writer_had_the_same_id() {
+    let mut pool = Pool::new(6);
+    let new = Store::open(&mut pool, 1);
+    let old = Store { writer: new.writer, seed: 2, series: SeriesId::of_store(2, 0) };
+    pool.close(new.writer);
+    assert_eq!(new.verdict(&pool), StoreVerdict::Released);
+    assert_eq!(old.verdict(&pool), StoreVerdict::Unrecorded);
 }
 
 #[test]

@@ -56,7 +56,7 @@ async fn check(
     let why = match bytes_under(node, &Location::new(extent), all, places).await {
         Ok(bytes) => return Ok((bytes > 0).then(|| dependent.clone())),
         Err(FetchError::Unavailable(why)) => why,
-        Err(_) => "its index is lost; see `saltpan status`".into(),
+        Err(_) => "its index is lost; pick a new path, or see `saltpan status`".into(),
     };
     // Nothing pins the table, so it may have been collected meanwhile.
     let now = unpack!(node.ask(Query::Series(vec![id.series()])).await?, Answer::Series(it) => it)?;

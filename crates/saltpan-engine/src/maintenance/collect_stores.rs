@@ -50,8 +50,16 @@ async fn collect(node: &Arc<Node>, archive: &str) -> Result<u32> {
     let (mut needed, mut unmapped, mut failure) = (Vec::new(), BTreeSet::new(), None);
     for name in archives.list(archive, &top).await?.iter().filter_map(|it| StoreName::parse(it)) {
         let (verdict, store) = (verdict_on(node, name).await?, format!("{top}/{name}"));
-        if verdict == StoreVerdict::Needed || may_lack_commits(node, name).await? {
+        if verdict == StoreVerdict::Needed {
             needed.push(name);
+            continue;
+        } else if may_lack_commits(node, name).await? {
+            // Nothing is deleted yet, but the operator needs to hear of an only copy now.
+            if verdict != StoreVerdict::Released && is_marked(node, archive, &store).await? {
+                unmapped.insert(store);
+            } else {
+                needed.push(name);
+            }
             continue;
         }
         match delete_unless_last_copy(node, archive, (name, &store), verdict).await {
@@ -84,13 +92,17 @@ async fn delete_unless_last_copy(
     match verdict {
         StoreVerdict::Released => {
             archives.delete(archive, &format!("{store}/{RECORDED}")).await?;
-            node.submit(Command::ForgetStore { writer: name.writer }).await?;
+            node.submit(Command::ForgetStore { writer: name.writer, seed: name.seed }).await?;
         }
-        StoreVerdict::Unrecorded
-            if !archives.list(archive, store).await?.iter().any(|it| it == RECORDED) => {}
+        StoreVerdict::Unrecorded if !is_marked(node, archive, store).await? => {}
         _ => return Ok(false),
     }
     archives.delete(archive, store).await.map(|()| true)
+}
+
+/// Whether the store has its [`RECORDED`] folder.
+async fn is_marked(node: &Node, archive: &str, store: &str) -> Result<bool> {
+    Ok(node.external.archives()?.list(archive, store).await?.iter().any(|it| it == RECORDED))
 }
 
 /// Logs each once, and counts them for `saltpan status`.
@@ -116,7 +128,8 @@ async fn verdict_on(node: &Node, name: StoreName) -> Result<StoreVerdict> {
         // A store that is in use is nearly always known by one of its first few.
         let end = name.parts.min(part + part.clamp(16, BATCH));
         let series = (part..end).map(|it| name.series(it)).collect();
-        let answer = node.ask(Query::Store { writer: name.writer, series }).await?;
+        let answer =
+            node.ask(Query::Store { writer: name.writer, series, seed: name.seed }).await?;
         (part, verdict) = (end, verdict.max(unpack!(answer, Answer::Store(it) => it)?));
     }
     Ok(verdict)

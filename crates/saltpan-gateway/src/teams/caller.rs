@@ -94,13 +94,17 @@ impl OwnSteps {
 
     /// The arrays whose lengths, the newest or those `at` a version, the caller must not be given.
     pub fn lengthened(&self, at: Option<Version>) -> BTreeSet<ArrayId> {
-        let steps = self.steps.iter().filter(|_| self.leave == Leave::Nothing);
-        steps.flat_map(|it| it.lengthened(at)).collect()
+        if self.leave == Leave::Nothing { self.appended(at) } else { BTreeSet::new() }
+    }
+
+    fn appended(&self, at: Option<Version>) -> BTreeSet<ArrayId> {
+        self.steps.iter().flat_map(|it| it.lengthened(at)).collect()
     }
 
     /// Fails if a change to the catalog would keep or cut an array as it was at the last save.
     pub async fn check_change(&self, engine: &Engine, change: &CatalogChange) -> Result<()> {
-        let missed = |at| &self.written(at) | &self.lengthened(at);
+        // Leave to see old lengths is no leave to keep them: a copy would lack rows for good.
+        let missed = |at| &self.written(at) | &self.appended(at);
         match change {
             CatalogChange::Reflink { source, version, .. }
                 if missed(Some(*version)).contains(source) =>
@@ -112,9 +116,7 @@ impl OwnSteps {
                 check_none_under(engine, prefix, &missed(None)).await
             }
             CatalogChange::Truncate { lengths } | CatalogChange::Revise { lengths, .. } => {
-                // The save would put the rows back, so no leave to see old lengths helps.
-                let mut changed = self.written(None);
-                changed.extend(self.steps.iter().flat_map(|it| it.lengthened(None)));
+                let changed = missed(None);
                 for (name, _) in lengths {
                     check_none_under(engine, name, &changed).await?;
                 }

@@ -115,10 +115,19 @@ pub enum Command {
     Readers { node: NodeId, incarnation: Incarnation, sequence: u64, attempt: Option<JobAttempt> },
     /// Raises the pool's format.
     Upgrade(Upgrade),
-    /// Records a store in an archive, by the job that writes it, which must be open. See [`StoreVerdict`](super::StoreVerdict).
-    RecordStore { writer: TxnId },
+    /// Records a store in an archive, by its seed and the job that writes it, which must be open.
+    /// See [`StoreVerdict`](super::StoreVerdict).
+    RecordStore {
+        writer: TxnId,
+        #[serde(default)]
+        seed: u64,
+    },
     /// Drops the record of a store that was `Released`.
-    ForgetStore { writer: TxnId },
+    ForgetStore {
+        writer: TxnId,
+        #[serde(default)]
+        seed: u64,
+    },
 }
 
 impl Command {

@@ -101,7 +101,12 @@ pub enum Query {
     /// A page of the schedules of snapshots, each with its maker, from after this one.
     Schedules { after: Option<ScheduleKey> },
     /// Whether a store in an archive is needed, as far as these of its series go.
-    Store { writer: TxnId, series: Vec<SeriesId> },
+    Store {
+        writer: TxnId,
+        series: Vec<SeriesId>,
+        #[serde(default)]
+        seed: u64,
+    },
     /// The next few series that rest on files, from after this one.
     External { after: Option<SeriesId> },
 }

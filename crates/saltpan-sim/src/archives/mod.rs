@@ -110,7 +110,7 @@ async fn may_be_kept(cluster: &Cluster, store: &str) -> bool {
     let seed = u64::from_str_radix(seed, 16).expect("the pool named it");
     let parts = 0..parts.parse().expect("the pool named it");
     let series = parts.map(|part| SeriesId::of_store(seed, part)).collect();
-    let query = Query::Store { writer: writer.parse().expect("the pool named it"), series };
+    let query = Query::Store { writer: writer.parse().expect("the pool named it"), series, seed };
     let node = cluster.running().remove(0);
     let answer = node.control.ask(query, Freshness::Newest, Duration::from_secs(5)).await;
     let history = cluster.history();

@@ -86,6 +86,8 @@ def export_dataset(
         _helping.help_with(path, command, jobs, choose, is_split=bool(split), overwrite=overwrite)
         return []
     with choose() as (fixed, chosen):
+        for variable in chosen.variables:
+            variable.data._check_has_all_rows()
         _formats.drop_misfit_fills(chosen)
         if format != "netcdf4":
             _formats.enums_as_flags(chosen)

@@ -21,13 +21,16 @@ def check_unused(pool: Pool, old: Collection[Location]) -> None:
         name, is_live = found
         source = repr(paths[0]) + ", or another of the files," * (len(paths) > 1)
         if is_live:
+            group = name.rpartition("/")[0] or name
             raise FileExistsError(
-                f"{name!r} is read in place from {source} and would be lost; pick another path, "
-                f"or first have its owner run `saltpan stage {name.partition('/')[0]} --keep`"
+                f"{name!r} is read in place from {source} or from files that were indexed with it, "
+                f"and could be lost; pick another path, or first have its owner run `saltpan stage "
+                f"{group} --keep`"
             )
         if time.monotonic() > deadline:
             raise FileExistsError(
                 f"a snapshot or a reader keeps an old version of {name!r}, which is read in place "
-                f"from {source} and would be lost; pick another path, or first delete or close that"
+                f"from {source} and would be lost; pick another path, or first delete or close "
+                "that. A node that is paused or cut off counts as a reader; see `saltpan status`"
             )
         time.sleep(_POLL_S)

@@ -97,7 +97,7 @@ impl Archiving {
         let names = txn.opened.iter().map(|it| format!("{:?}\n", it.array.spec.name));
         let note = format!("Version {} of:\n{}", txn.version, String::from_iter(names.take(100)));
         folder.put_checked("source.txt", note.into()).await?;
-        node.submit(Command::RecordStore { writer: name.writer }).await?;
+        node.submit(Command::RecordStore { writer: name.writer, seed: name.seed }).await?;
         folder.put_checked(&format!("{RECORDED}/name"), name.to_string().into()).await?;
         Ok(Self { writer, name, folder, url, arrays, state: Mutex::default() })
     }
