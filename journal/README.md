@@ -767,6 +767,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [AVT4](bug-AVT4-copies-lacked-unsaved-rows.md) | Between saves, a clone, export or backup lacked the rows that unsaved steps had appended |
 | [AVT5](bug-AVT5-a-lost-index-stops-overwrites.md) | A lost index stops every overwrite under an archive (open) |
 | [AVT6](bug-AVT6-no-note-of-a-kept-store.md) | For a day after a rebuild, nothing named the store that it lacked |
+| [AVT7](bug-AVT7-strided-holes-are-slow.md) | An array with every other column written is slow to archive and to keep (open) |
 | [AVT9](bug-AVT9-advice-to-stage-a-whole-project.md) | A refused overwrite advised copying a whole project to flash |
 | [FEA7](bug-FEA7-the-server-followed-a-stranger.md) | The server followed a stranger who took its dataset's name |
 | [FEA4](bug-FEA4-an-export-lent-a-private-array.md) | A colleague's attribute brought a private array into an export |

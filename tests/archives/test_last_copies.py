@@ -21,6 +21,7 @@ from archives.sources import DIMS, assert_in_place, field
 from saltpan.transfer import archive, export_dataset, import_files, stage
 from saltpan.transfer.archiving import _metadata
 from saltpan.transfer.export import _sources
+from saltpan.transfer.in_place import staging
 from standins import running, wait_until
 from support import as_user
 
@@ -325,13 +326,30 @@ def test_a_lost_index_does_not_stop_the_overwriting_of_an_unrelated_file(cold):
             export_dataset(pool, "own", cold / "own.nc", overwrite=True)
 
 
-@pytest.mark.open_bug("AVT7", raises=AssertionError)
-def test_stage_keep_does_not_take_a_commit_for_each_hole(stand_ins, pool):
-    pool.create("a", (32, 64), "f4", fill_value=0)[:, ::2] = 1
+def test_avt7_stage_keep_does_not_take_a_box_for_each_hole(pool, monkeypatch):
+    array, values = pool.create("a", (2, 32, 64), "f4", fill_value=0), np.zeros((2, 32, 64), "f4")
+    for box in np.s_[0, :, ::2], np.s_[1, 1::3, 2:50:5], np.s_[1, 1::3, 60:]:
+        array[box] = values[box] = 1 + abs(field(shape=values[box].shape))
     archive(pool, "a", to="files")
-    before = stand_ins.total("commits")
-    stage(pool, "a", keep=True)
-    assert stand_ins.total("commits") - before < 10
+    boxes, write_back = [], staging._write_back
+    monkeypatch.setattr(
+        staging, "_write_back", lambda it, some: boxes.extend(some) or write_back(it, some)
+    )
+    written = 4 * np.count_nonzero(values)
+    assert stage(pool, "a", keep=True).staged_bytes == written
+    assert (len(boxes), array.written_bytes, array.external_bytes) == (3, written, 0)
+    np.testing.assert_array_equal(array[:], values)
+
+
+@pytest.mark.open_bug("AVT7", raises=AssertionError)
+def test_alternating_holes_are_archived_about_as_fast_as_a_full_array(pool):
+    def time_to_archive(name, step):
+        pool.create(name, (128, 256), "f4")[:, ::step] = field(shape=(128, 256 // step))
+        started = time.monotonic()
+        archive(pool, name, to="files")
+        return time.monotonic() - started
+
+    assert time_to_archive("sparse", 2) < 2 * min(time_to_archive(name, 1) for name in "abc")
 
 
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="it takes FUSE")

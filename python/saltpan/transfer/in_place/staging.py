@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import islice, pairwise
+from itertools import chain, islice, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -180,14 +180,35 @@ def _external_boxes(array: Array, spans: list[range]) -> Iterator[_Box]:
 
 
 def _boxes_of(mask: NDArray[Any], spans: list[range]) -> Iterator[_Box]:
-    """Neighbours along an axis share a box if they are alike along all later ones."""
+    """Neighbours along an axis share a box if they are alike along all later ones.
+
+    So do evenly spaced positions that have no such neighbour.
+    """
     if mask.all():
         yield _box(spans)
     elif mask.any():
         differs = (mask[1:] != mask[:-1]).reshape(len(mask) - 1, mask[0].size).any(axis=1)
+        runs, lone = list[range](), dict[bytes, list[int]]()
         for start, stop in pairwise([0, *(np.flatnonzero(differs) + 1).tolist(), len(mask)]):
-            for rest in _boxes_of(mask[start], spans[1:]):
-                yield (*_box([spans[0][start:stop]]), *rest)
+            if stop - start > 1:
+                runs.append(range(start, stop))
+            else:
+                lone.setdefault(mask[start].tobytes(), []).append(start)
+        for run in chain(runs, *map(_strides, lone.values())):
+            span = spans[0][run.start : run.stop : run.step]
+            for rest in _boxes_of(mask[run.start], spans[1:]):
+                yield (slice(span.start, span[-1] + 1, span.step), *rest)
+
+
+def _strides(positions: list[int]) -> list[range]:
+    """The same ascending positions, as evenly spaced runs."""
+    found: list[range] = []
+    for at in positions:
+        if found and (len(last := found[-1]) == 1 or at - last[-1] == last.step):
+            found[-1] = range(last.start, at + 1, at - last[-1])
+        else:
+            found.append(range(at, at + 1))
+    return found
 
 
 class _Part:
