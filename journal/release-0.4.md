@@ -58,7 +58,7 @@ With a planted release of another number, a job under one launcher for each node
 
 ## Freezing format 10
 
-`schema.lock` fixes the tags, but not the files on flash, the codecs, an archive's store or a job's checkpoint. So `tests/formats/0.4-killed.tar.xz` is a pool that `67bbc4bd` wrote and that was killed at work,
+`schema.lock` fixes the tags, but not the files on flash, the codecs, an archive's store or a job's checkpoint. So `tests/formats/0.4-killed.tar.xz` is a pool that was written once a store's record had its seed (AVT1), and that was killed at work,
 with clones, histories, a schedule, a group's quota, archived arrays, a stopped job and a backup. Every later release must start it, carry the job on and restore the backup.
 
 ## What is left
