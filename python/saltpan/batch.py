@@ -9,7 +9,7 @@ from typing import Any, Self
 from saltpan import _native
 from saltpan._client import Client
 from saltpan._reruns import at_most_once
-from saltpan.errors import Unavailable
+from saltpan.errors import OutcomeUnknown, Refused, Unavailable
 from saltpan.transaction import CommitResult
 
 _OPENED_ONCE = "a batch is opened only once; use pool.batch() for another"
@@ -35,7 +35,8 @@ class Batch(_native.Scope):
             with pool.transaction(u.read(), v.write(np.s_[lo:hi]), batch=batch) as (x, y): ...
 
     Entering opens it. Leaving commits every *part* that has ended, and refuses those that are still
-    open; an exception aborts them all, and so does the death of this process.
+    open; an exception aborts them all, and so does the death of this process. If that is a part's
+    `OutcomeUnknown`, from any process, `Refused` is raised in its place: nothing was saved.
 
     The end call of a part only stages its writes. They are then safe from two node losses and still
     locked, but invisible outside the batch. Every part sees its `read` ranges at the batch's
@@ -58,6 +59,7 @@ class Batch(_native.Scope):
         self._open: tuple[_native.Transaction, int] | None = None
         self._result = CommitResult()
         self._has_copies = False
+        self._is_aborted = False
 
     @property
     def committed_version(self) -> int | None:
@@ -129,7 +131,16 @@ class Batch(_native.Scope):
             self._result.commit(native, self._revision, must_ask=True, pool=self._pool, once=once)
         else:
             native.abort()
+            self._is_aborted = True
         self._open = None
+
+    def _replace_error(self, error: object) -> None:
+        """A part's outcome may be "committed", for staged, though nothing of it will be saved."""
+        if self._is_aborted and isinstance(error, OutcomeUnknown) and error.batch == self._id:
+            raise Refused(
+                f"its batch was aborted, because contact was lost while part {error.id} was being "
+                "staged; nothing was saved, so run the batch again"
+            ) from error
 
     def _abandon(self) -> None:
         """Abort, unless it has not begun or has ended."""

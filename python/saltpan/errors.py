@@ -69,7 +69,11 @@ class OutcomeUnknown(Error):
 
     Attributes:
         id: The transaction's id.
+        batch: That of its batch, if it is a part. "committed" then means staged. If the error
+            leaves that batch's `with`, the batch is aborted and raises `Refused` instead.
     """
+
+    batch: str | None = None
 
     def __init__(self, message: str = "", id: str = "") -> None:
         super().__init__(message, id)

@@ -25,7 +25,7 @@ from saltpan._pickling import have_dask_pickle_views
 from saltpan._points import Offsets, Points
 from saltpan._reruns import at_most_once
 from saltpan._worker_tokens import worker_condition
-from saltpan.errors import Unavailable
+from saltpan.errors import OutcomeUnknown, Unavailable
 
 Views_co = TypeVar("Views_co", covariant=True)
 Intent = Literal["read", "write", "update", "append"]
@@ -365,6 +365,9 @@ class Transaction(_native.Scope, Generic[Views_co]):
         opened.make_read_only()
         try:
             self._finish(opened, commit=commit)
+        except OutcomeUnknown as error:
+            error.batch = self._batch
+            raise
         finally:
             # A traceback keeps this frame, which must not keep the version pinned.
             self._open = None

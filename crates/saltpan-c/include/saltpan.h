@@ -376,7 +376,8 @@ void saltpan_end_repeatable(saltpan_team *team);
 
 /* ---- Outcomes ---- */
 
-/* The final word on a transaction or a batch, from any node: `committed` becomes 1 or 0. */
+/* The final word on a transaction or a batch, from any node: `committed` becomes 1 or 0.
+ * For a part, 1 means only that it was staged: it is saved if its batch commits too. */
 saltpan_status saltpan_outcome(saltpan_pool *pool, const char *id, int *committed);
 
 #ifdef __cplusplus

@@ -30,7 +30,11 @@ impl Scope {
         }
         if !kind.is_none() {
             slf.py().import("saltpan.views")?.call_method1("explain", (error,))?;
+            slf.call_method1("_replace_error", (error,))?;
         }
         Ok(())
     }
+
+    /// Called once `error` has aborted the block. A subclass may raise another in its place.
+    fn _replace_error(&self, _error: &Bound<'_, PyAny>) {}
 }
