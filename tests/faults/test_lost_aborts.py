@@ -75,3 +75,38 @@ def test_a_batch_whose_end_call_died_with_its_node_can_be_run_again(
     stand_ins.kill(3)
     stand_ins.up()
     assert program.finish().endswith("refused 2 2 2 2 0 0 0 0")
+
+
+@pytest.mark.parametrize(
+    "retry",
+    ["saltpan.connect().open('a')[:4] = 2", "a.truncate(4); a[:] = 2"],
+    ids=["another connection", "the catalog"],
+)
+def test_a_cut_off_batch_holds_up_no_other_call_of_its_thread(
+    start_pool, monkeypatch, retry: str
+) -> None:
+    """SVT1."""
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+    stand_ins = start_pool(5)
+    program = stand_ins.start(
+        3,
+        f"""
+        a = pool.create("a", 8, "u1")
+        try:
+            with pool.batch() as batch:
+                with pool.transaction(a.write(np.s_[:6]), batch=batch) as (view,):
+                    view[:] = 1
+                input("staged\\n")
+        except saltpan.OutcomeUnknown:
+            pool.list()  # It waits for the node.
+            {retry}
+            print(*a[:4])
+        """,
+    )
+    program.hear()
+    stand_ins.signal(signal.SIGSTOP, 3)
+    program.tell()
+    time.sleep(1)
+    stand_ins.kill(3)
+    stand_ins.up()
+    assert program.finish().endswith("2 2 2 2")

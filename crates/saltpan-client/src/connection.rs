@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use saltpan_proto::Reason;
 use saltpan_proto::local::Call;
-use saltpan_proto::{ErrorKind, Reason, TxnId};
 
 use crate::interrupt::{WaitLimit, interruptions};
 use crate::per_process::ProcessOwned;
@@ -28,8 +28,6 @@ struct Current {
     absence: Option<Absence>,
     /// Those of the first session.
     credentials: Option<Credentials>,
-    /// The batches that the program ended while its node went. The pool may still keep them for it.
-    cut_off_batches: Vec<TxnId>,
 }
 
 impl Current {
@@ -43,34 +41,8 @@ impl Current {
 
 impl Connection {
     pub(crate) fn new(session: Arc<Session>) -> Self {
-        let current = Current {
-            credentials: session.credentials,
-            session,
-            absence: None,
-            cut_off_batches: Vec::new(),
-        };
+        let current = Current { credentials: session.credentials, session, absence: None };
         Self(Arc::new(ProcessOwned::new(Mutex::new(current))))
-    }
-
-    /// Notes that the program has ended a batch, of which the pool may not have heard.
-    pub(crate) fn note_cut_off(&self, batch: TxnId) {
-        if let Ok(current) = self.0.get() {
-            lock(current).cut_off_batches.push(batch);
-        }
-    }
-
-    /// Asks for the outcomes of those batches, which refuses any that is still open. Otherwise the pool
-    /// would take their locks for this program's own, and answer its next write with `Deadlock`.
-    pub(crate) fn settle_cut_off(&self, session: &Session, wait_limit: WaitLimit) -> Result<()> {
-        let current = self.0.get()?;
-        let batches = lock(current).cut_off_batches.clone();
-        for id in batches {
-            match session.link.call(Call::Outcome { id }, wait_limit) {
-                Err(error) if error.kind == ErrorKind::Unavailable => return Err(error),
-                _ => lock(current).cut_off_batches.retain(|&it| it != id),
-            }
-        }
-        Ok(())
     }
 
     /// A session that works, as far as is known. It does not wait for a node that has gone.

@@ -27,6 +27,7 @@ mod changes;
 mod complaints;
 mod connection;
 mod copy;
+mod cut_off;
 mod dask;
 mod deferral;
 mod descriptor;

@@ -165,6 +165,7 @@ impl Pool {
             apply_umask(revision);
         }
         let (session, wait_limit, ticket) = self.repeating(|session, wait_limit| {
+            crate::cut_off::settle(&session.link, wait_limit)?;
             let reply = session.link.call(Call::Ticket, wait_limit)?;
             unpack!(reply, Reply::Ticket(ticket) => (Arc::clone(session), wait_limit, ticket))
         })?;
@@ -347,7 +348,7 @@ impl Pool {
         options: BeginOptions,
     ) -> Result<Transaction> {
         if ranges.iter().any(|(declared, _)| declared.intent.writes()) {
-            self.connection.settle_cut_off(session, patience_for(options.timeout))?;
+            crate::cut_off::settle(&session.link, patience_for(options.timeout))?;
         }
         let remote = Remote::new(&session.link);
         let call = Call::Begin {

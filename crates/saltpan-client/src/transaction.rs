@@ -716,7 +716,7 @@ impl Drop for Open {
             link.memory.crowded_copies_bytes.fetch_sub(copies.bytes, Ordering::Relaxed);
         }
         if let Some((id, _)) = self.batch.filter(|_| link.is_broken()) {
-            self.renewals.connection.note_cut_off(id);
+            crate::cut_off::note(link, id);
         }
     }
 }
