@@ -29,18 +29,6 @@ def is_operator(pool: Client) -> bool:
     return os.geteuid() in operators(pool)
 
 
-def may_bring_in(naming: Info, named: _native.ArrayInfo) -> bool:
-    """Whether all who may change one array's dimensions and attributes may read one that they name.
-
-    `saltpan serve` and the mount have the same rule, in crates/saltpan-files/src/members.rs.
-    """
-    if named.mode & 0o044 == 0o044:
-        return True
-    group_reads = naming.group == named.group and bool(named.mode & 0o040)
-    is_for_trusted = naming.owner in (0, os.geteuid(), named.owner) and not naming.mode & 0o020
-    return (group_reads or is_for_trusted) and not naming.mode & 0o002
-
-
 def checked_mode(mode: int, most: int = 0o777) -> int:
     """Raises `ValueError` unless it has only permission bits."""
     if not 0 <= operator.index(mode) <= most:

@@ -31,6 +31,7 @@ class ArrayInfo:
     dims: list[str] | None
     storage: str
     position: int
+    placement: tuple[int, tuple[int, int | None] | None]
 
 @final
 class GroupInfo:
@@ -46,6 +47,7 @@ class GroupInfo:
     modified_s: int
     unsettled: bool
     uncertain: bool
+    placement: tuple[int, tuple[int, int | None] | None]
 
 @final
 class Listing:
@@ -132,6 +134,7 @@ class Connection:
 
 class Scope:
     def __exit__(self, kind: object, error: object, traceback: object, /) -> None: ...
+    def _replace_error(self, _error: object) -> None: ...
 
 @final
 class Transaction:
@@ -229,6 +232,10 @@ def room(connection: Connection, uid: int) -> Room | None: ...
 def deflate(chunk: bytes, item_bytes: int, level: int) -> bytes: ...
 def check_not_staged(name: str) -> None: ...
 def default_mode() -> int: ...
+def may_bring_in(
+    naming: tuple[ArrayInfo | GroupInfo, list[GroupInfo]],
+    named: tuple[ArrayInfo | GroupInfo, list[GroupInfo]],
+) -> bool: ...
 def may_be_repeated_by_dask() -> bool: ...
 def set_resident_limit(bytes: int) -> None: ...
 def set_array_method(name: str, method: Callable[..., Any]) -> None: ...

@@ -119,3 +119,14 @@ def test_every_client_gets_an_unpacked_array_that_says_how_it_is_stored(
         got = zarr.open_group(server.url, mode="r", zarr_format=3)["v"]
         assert got.attrs == {"units": "K", "saltpan_packing": packing | {"dtype": f"<{dtype}"}}
         assert np.isnan(got.fill_value)
+
+
+def test_a_client_gets_exact_values_where_xarray_spoils_them_in_the_pool(stand_ins, pool):
+    """SVT5."""
+    add(pool, "tens", np.array([30000], "i2"), {"scale_factor": np.int16(10)})
+    packing = {"scale_factor": np.float32(1), "add_offset": np.float32(0), "_FillValue": -1}
+    add(pool, "when", np.array([2**29 + 1], "i4"), packing | {"units": "seconds since 1970-01-01"})
+    with served(stand_ins, "d") as server:
+        got = xr.open_zarr(server.url, zarr_format=2, chunks=None).load()
+    assert got["tens"][0] == 300000
+    assert got["when"][0] == np.datetime64(2**29 + 1, "s")

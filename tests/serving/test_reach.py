@@ -4,6 +4,8 @@ import json
 
 import pytest
 
+from saltpan.housekeeping import restore_snapshot
+from security.users import ALICE, BOB, OCEAN, acting, write_step
 from serving.servers import get, served
 
 
@@ -147,3 +149,61 @@ def test_a_name_that_a_stranger_has_taken_is_not_followed(stand_ins, pool, secon
         pool.delete("ocean", recursive=True)
         pool.create("ocean/sst", 3, "u1")[:] = 7
         assert get(f"{server.newest()}/sst/c/0") == (200, bytes([7, 7, 7]))
+
+
+@pytest.mark.parametrize("name", ["ocean", "ocean/sst"])
+def test_the_owners_group_that_a_stranger_moves_to_the_name_is_not_followed(
+    stand_ins, pool, second_user, name
+):
+    """SVT7."""
+    pool.create("ocean/sst", 3, mode=0o644)
+    for group in "drop", "drop/in":
+        pool.create_group(group, mode=0o777)
+    pool.create("drop/in/sst", 3, mode=0o666)
+    with served(stand_ins, name) as server:
+        pool.move("ocean", "old")
+        code = "pool.open('drop/in/sst')[:] = 666; pool.move('drop/in', 'ocean')"
+        stand_ins.run(0, code, uid=second_user)
+        status, body = get(server.latest)
+        assert (status, f"user {second_user} has moved there".encode() in body) == (591, True)
+
+
+@pytest.mark.usefixtures("second_user")
+def test_an_array_that_a_colleagues_append_replaces_is_followed(stand_ins):
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "d")
+    stand_ins.command("chown", "-R", f":{OCEAN}", "d")
+    stand_ins.command("chmod", "-R", 770, "d")
+    with served(stand_ins, "d/level") as server:
+        with acting(stand_ins, BOB) as bob:
+            write_step(bob, "d", append_dim="time")
+        assert json.loads(get(f"{server.newest()}/level/zarr.json")[1])["shape"] == [3, 2]
+
+
+def move_a_private_array_in(stand_ins, pool, mover):
+    for name in "ocean", "ocean/pub":
+        pool.create_group(name, mode=0o777)
+    pool.create("ocean/secret", 3, mode=0o600)
+    pool.create("ocean/pub/sst", 3)
+    stand_ins.run(0, "pool.move('ocean/secret', 'ocean/pub/secret')", uid=mover)
+
+
+def test_an_array_that_its_owner_moves_away_and_back_is_served(stand_ins, pool, second_user):
+    """SVT3."""
+    move_a_private_array_in(stand_ins, pool, second_user)
+    with served(stand_ins, "ocean/pub") as server:
+        assert "`saltpan mv` it away and back" in root_of(server)[1]
+        stand_ins.command("mv", "ocean/pub/secret", "ocean/secret")
+        stand_ins.command("mv", "ocean/secret", "ocean/pub/secret")
+        assert root_of(server) == ({"sst", "secret"}, None)
+
+
+@pytest.mark.open_bug("SVT4")
+@pytest.mark.parametrize("case", ["rollback", "control"])
+def test_a_rollback_serves_nothing_that_a_colleague_moved_in(stand_ins, pool, second_user, case):
+    move_a_private_array_in(stand_ins, pool, second_user)
+    pool.create_snapshot("monday", "ocean/pub")
+    if case == "rollback":
+        restore_snapshot(pool, "monday", "ocean/pub")
+    with served(stand_ins, "ocean/pub") as server:
+        assert root_of(server)[0] == {"sst"}

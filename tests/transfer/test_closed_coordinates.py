@@ -46,3 +46,29 @@ def test_what_others_can_name_is_exported_only_if_they_may_read_it(
         else:
             assert "d/secret" in export()
     assert "d/secret" in export_dataset(pool, "d", tmp_path / "both.nc", variables=["v", "secret"])
+
+
+@pytest.mark.parametrize("snapshot", [None, "monday"])
+@pytest.mark.parametrize("mode", [0o600, 0o644], ids=["closed", "control"])
+@pytest.mark.parametrize(
+    "move", [("d/secret", "d/edges"), ("d/bait", "d/pub/bait"), ("d/baits", "d/pub/baits")], ids=str
+)
+def test_a_colleagues_move_brings_no_private_array_into_an_export(
+    stand_ins, pool, tmp_path, second_user, move, mode, snapshot
+):
+    """SVT2. They move what is named, what names it, or a group above that."""
+    for name in "d", "d/pub", "d/baits":
+        pool.create_group(name, mode=0o777)
+    pool.create("d/secret", 3, dims=["secret"], mode=mode)
+    pool.create("d/time", 3, dims=["time"], attrs={"bounds": "edges"}, mode=0o644)
+    pool.create("d/pub/sst", 3, dims=["time"], mode=0o644)
+    for name in "d/bait", "d/baits/bait":
+        pool.create(name, 3, dims=["secret"], mode=0o644)
+    stand_ins.run(0, f"pool.move{move}", uid=second_user)
+    pool.create_snapshot("monday", "d")
+    export = partial(export_dataset, pool, "d/pub", tmp_path / "out.nc", snapshot=snapshot)
+    if mode == 0o644:
+        assert {"d/secret", "d/edges"} & {*export()}
+    else:
+        with pytest.raises(PermissionDenied, match="who have moved either"):
+            export()

@@ -18,4 +18,5 @@ mod zarr;
 
 pub use classic::{ClassicFile, untagged_json};
 pub use mount::{FILESYSTEM_NAME, Mount, Watch, fail_requests};
+pub use movers::Placed;
 pub use zarr::{Subject, ZarrChunk, ZarrEntry, ZarrFormat, ZarrOptions, ZarrStore};

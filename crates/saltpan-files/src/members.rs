@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 
-use saltpan_client::{Access, ArrayInfo, Error, GroupInfo, Listing, Result};
+use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 use serde_json::Value;
 
 use crate::axes::last_part;
@@ -103,9 +103,7 @@ impl<'a> Members<'a> {
                 let mut along = variables
                     .iter()
                     .filter(|it| it.spec.dims.iter().flatten().any(|it| *it == dim));
-                if readers == Readers::Own
-                    || along.any(|it| may_bring_in(&movers, it, found.access))
-                {
+                if readers == Readers::Own || along.any(|it| may_bring_in(&movers, it, found)) {
                     self.add_coordinate((tree, &movers), home, found);
                 } else {
                     self.withheld.push(found);
@@ -125,7 +123,7 @@ impl<'a> Members<'a> {
         for name in ["bounds", "climatology"].into_iter().filter_map(|key| attrs[key].as_str()) {
             let is_new = !name.contains('/') && !self.has(name);
             match tree.array(&join(&home.name, name)).filter(|_| is_new) {
-                Some(it) if may_bring_in(movers, coordinate, it.access) => self.arrays.push(it),
+                Some(it) if may_bring_in(movers, coordinate, it) => self.arrays.push(it),
                 found => self.withheld.extend(found),
             }
         }
@@ -136,19 +134,8 @@ impl<'a> Members<'a> {
     }
 }
 
-/// Whether an array's dimensions or attributes may bring in one from outside the group. Whoever can
-/// change them, or has moved the array, could name any. So each of those users must be able to read the
-/// one that is `named`.
-fn may_bring_in(movers: &Movers<'_>, array: &ArrayInfo, named: Access) -> bool {
-    let naming = array.access;
-    let is_public = named.mode & 0o044 == 0o044;
-    let group_reads = is_public || (naming.group == named.group && named.mode & 0o040 != 0);
-    // An owner is in their array's Unix group, unless an operator has chosen otherwise.
-    let trusted = [0, rustix::process::geteuid().as_raw(), named.owner];
-    let is_for_trusted = trusted.contains(&naming.owner) && naming.mode & 0o020 == 0;
-    (group_reads || is_for_trusted)
-        && (is_public || naming.mode & 0o002 == 0)
-        && movers.stranger(array, named).is_none()
+fn may_bring_in(movers: &Movers<'_>, naming: &ArrayInfo, named: &ArrayInfo) -> bool {
+    movers.array(naming).may_bring_in(&movers.array(named))
 }
 
 /// Fails if the `owners` of a group's children share only a folder.

@@ -1,14 +1,61 @@
-//! Who has had a hand in where an array is. No I/O.
+//! Who has had a hand in where an array or a group is. No I/O.
 //!
-//! Moving an array, or a group above it, needs no right to read it. So where a user's rights are lent to
-//! others, a place says nothing of that user's will unless all who chose it could have copied the array there.
+//! Moving one, or a group above it, needs no right to it. So where a user's rights are lent to others, a
+//! place says nothing of that user's will unless all who chose it could have done as much with no move: have
+//! copied what is there now, or overwritten what was there before. The server, the mount and exports ask here.
 
 use std::collections::HashMap;
 
 use saltpan_client::{Access, ArrayInfo, Listing};
-use saltpan_proto::Placement;
+use saltpan_proto::{Mover, Placement};
 
 use crate::paths::parent;
+
+/// An array or a group, with the other users whose moves gave it its name.
+#[derive(Clone)]
+pub struct Placed {
+    pub(crate) access: Access,
+    movers: Vec<Mover>,
+}
+
+impl Placed {
+    /// `lineage` has its own placement, and then those of the groups above it, outwards. A group's move
+    /// counts only for what was under it by then.
+    pub fn new(access: Access, lineage: impl IntoIterator<Item = Placement>) -> Self {
+        let mut under_since = Default::default();
+        let moves = lineage.into_iter().filter_map(|Placement { at, mover }| {
+            under_since = at.max(under_since);
+            mover.filter(|it| at == under_since && it.uid != own_uid())
+        });
+        Self { access, movers: moves.collect() }
+    }
+
+    /// One of them who may not read it.
+    pub(crate) fn stranger(&self) -> Option<u32> {
+        self.movers.iter().find(|it| !it.may_read(self.access)).map(|it| it.uid)
+    }
+
+    /// One of them who could not have overwritten what had the name before.
+    pub(crate) fn usurper(&self, earlier: Access) -> Option<u32> {
+        self.movers.iter().find(|it| !it.may_overwrite(earlier)).map(|it| it.uid)
+    }
+
+    /// Whether its dimensions or attributes may bring in an array that was not asked for. Whoever can
+    /// change them, or has moved either, could have it name any. So each of those users must be able to
+    /// read the one that is `named`.
+    pub fn may_bring_in(&self, named: &Self) -> bool {
+        let mut movers = self.movers.iter().chain(&named.movers);
+        let (naming, named) = (self.access, named.access);
+        let is_public = named.mode & 0o044 == 0o044;
+        let group_reads = is_public || (naming.group == named.group && named.mode & 0o040 != 0);
+        // An owner is in their array's Unix group, unless an operator has chosen otherwise.
+        let trusted = [0, own_uid(), named.owner];
+        let is_for_trusted = trusted.contains(&naming.owner) && naming.mode & 0o020 == 0;
+        (group_reads || is_for_trusted)
+            && (is_public || naming.mode & 0o002 == 0)
+            && movers.all(|it| it.may_read(named))
+    }
+}
 
 /// The placements of a listing's groups, by name.
 pub(crate) struct Movers<'a>(HashMap<&'a str, Placement>);
@@ -19,17 +66,17 @@ impl<'a> Movers<'a> {
         Self(groups.map(|it| (it.name.as_str(), it.placement)).collect())
     }
 
-    /// Another user whose move gave `array` its name, and who may not read what has this `access`.
-    /// A group's move counts only for what was under it by then.
-    pub(crate) fn stranger(&self, array: &ArrayInfo, access: Access) -> Option<u32> {
-        let above = std::iter::successors(Some(parent(&array.spec.name)), |&it| Some(parent(it)));
-        let above = above.take_while(|it| !it.is_empty()).filter_map(|it| self.0.get(it));
-        let (own_uid, mut under_since) = (rustix::process::geteuid().as_raw(), array.placement.at);
-        let moves =
-            [&array.placement].into_iter().chain(above).filter_map(|&Placement { at, mover }| {
-                under_since = under_since.max(at);
-                mover.filter(|_| at == under_since)
-            });
-        moves.filter(|it| !it.may_read(access)).map(|it| it.uid).find(|&uid| uid != own_uid)
+    pub(crate) fn array(&self, array: &ArrayInfo) -> Placed {
+        self.placed(&array.spec.name, array.access, array.placement)
     }
+
+    pub(crate) fn placed(&self, name: &str, access: Access, own: Placement) -> Placed {
+        let above = std::iter::successors(Some(parent(name)), |&it| Some(parent(it)));
+        let above = above.take_while(|it| !it.is_empty()).filter_map(|it| self.0.get(it));
+        Placed::new(access, [own].into_iter().chain(above.copied()))
+    }
+}
+
+fn own_uid() -> u32 {
+    rustix::process::geteuid().as_raw()
 }

@@ -34,8 +34,17 @@ impl Mover {
 
     /// Whether this much shows that the user may read an array, or could allow themselves to.
     pub fn may_read(self, array: Access) -> bool {
-        let needed = if self.gid == Some(array.group) { 0o040 } else { 0o044 };
-        self.uid == array.owner || array.mode & needed == needed
+        self.has(0o4, array)
+    }
+
+    /// Likewise for replacing all that an array or a group holds.
+    pub fn may_overwrite(self, node: Access) -> bool {
+        self.uid == node.owner || (self.has(0o2, node) && !node.is_sticky())
+    }
+
+    fn has(self, bit: u16, node: Access) -> bool {
+        let needed = if self.gid == Some(node.group) { bit << 3 } else { bit << 3 | bit };
+        self.uid == node.owner || node.mode & needed == needed
     }
 }
 

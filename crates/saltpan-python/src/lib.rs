@@ -73,6 +73,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(call::silent_peers, module)?)?;
     module.add_function(wrap_pyfunction!(check_not_staged, module)?)?;
     module.add_function(wrap_pyfunction!(default_mode, module)?)?;
+    module.add_function(wrap_pyfunction!(catalog::may_bring_in, module)?)?;
     module.add_function(wrap_pyfunction!(set_resident_limit, module)?)?;
     module.add_function(wrap_pyfunction!(may_be_repeated_by_dask, module)?)?;
     module.add_function(wrap_pyfunction!(view::set_array_method, module)?)?;

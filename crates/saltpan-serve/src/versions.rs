@@ -86,8 +86,9 @@ impl Versions {
         let mut table = self.table.lock();
         table
             .subject
+            .as_ref()
             .map_or(Ok(()), |earlier| opened.subject().check_follows(earlier, &self.name))?;
-        table.subject = Some(opened.subject());
+        table.subject = Some(opened.subject().clone());
         let last = table.kept.get(&table.newest).map(|it| Arc::clone(&it.store));
         drop(table);
         Ok(match last {

@@ -14,7 +14,7 @@ from typing import Literal
 
 from saltpan import _access, _cf, _dataset, _encoding
 from saltpan._dataset import Dataset, GroupMetadata, Variable, lineage
-from saltpan._native import ArrayInfo, GroupInfo, Listing
+from saltpan._native import ArrayInfo, GroupInfo, Listing, may_bring_in
 from saltpan._node import picklable
 from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
@@ -48,22 +48,27 @@ def chosen(
         if variables is not None:
             dataset, outer = _only(dataset, fixed, variables)
         if is_passed_on:
-            _check_brought_in(outer)
+            _check_brought_in(outer, fixed._ancestors | fixed.groups)
         yield fixed, dataset
 
 
-def _check_brought_in(needed: _Needed) -> None:
-    """Whoever may change a variable's attributes or dimensions can have it name any array."""
+def _check_brought_in(needed: _Needed, groups: Mapping[str, GroupInfo]) -> None:
+    """Whoever may change a variable's metadata, or move arrays, can have it name any array."""
+
+    def placed(info: _access.Info) -> tuple[_access.Info, list[GroupInfo]]:
+        return info, [groups[at] for at in reversed(lineage(info.name)[:-1]) if at in groups]
+
     left = dict(needed)
     while left:
         # Arrays that name each other cannot vouch for each other.
         pairs = [(by, it) for it, users in left.values() for by in users if by.name not in left]
-        allowed = {it.name for by, it in pairs if _access.may_bring_in(by, it)}
+        allowed = {it.name for by, it in pairs if may_bring_in(placed(by), placed(it))}
         if not allowed:
             by, closed = next(((by.name, it.name) for by, it in pairs), (min(left),) * 2)
             raise PermissionDenied(
-                f"{by!r} refers to {closed!r}, which is closed to some who may change {by!r}; to "
-                "export both, export a group above them, and name them in `--variables`"
+                f"{by!r} refers to {closed!r}, which is closed to some who may change {by!r}, or "
+                "who have moved either; to export both, export a group above them, and name them "
+                "in `--variables`"
             )
         left = {at: it for at, it in left.items() if at not in allowed}
 

@@ -29,6 +29,7 @@ use crate::axes::Axes;
 use crate::axes::last_part;
 use crate::classic::LEFT_OUT;
 use crate::members::Lengths;
+use crate::movers::{Movers, Placed};
 use crate::paths::parent;
 use crate::shared_pin::SharedPin;
 
@@ -87,31 +88,35 @@ pub struct ZarrStore {
 }
 
 /// The array or group that had a store's name.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Subject {
     id: ArrayId,
-    owner: u32,
+    placed: Placed,
 }
 
 impl Subject {
     fn of(tree: &Listing, name: &str) -> Result<Self> {
-        let array = tree.array(name).map(|it| (it.id, it.access));
-        let found = array.or_else(|| tree.group(name).map(|it| (it.id, it.access)));
-        let (id, access) =
+        let array = tree.array(name).map(|it| (it.id, it.access, it.placement));
+        let found = array.or_else(|| tree.group(name).map(|it| (it.id, it.access, it.placement)));
+        let (id, access, placement) =
             found.ok_or_else(|| Error::not_found(format!("{name:?} has been deleted")))?;
-        Ok(Self { id, owner: access.owner })
+        Ok(Self { id, placed: Movers::of(tree).placed(name, access, placement) })
     }
 
     /// Anyone can take a name that has become free. So, as for a schedule of snapshots, it stands for
-    /// the same dataset only if it has the same id or owner as before, or is this user's.
-    pub fn check_follows(self, earlier: Self, name: &str) -> Result<()> {
-        let Self { id, owner } = self;
-        if id == earlier.id || [earlier.owner, rustix::process::geteuid().as_raw()].contains(&owner)
-        {
-            return Ok(());
-        }
+    /// the same dataset only if it has the same id or owner as before, or is this user's. Nor may it have
+    /// been moved there by a user who could not have overwritten the earlier one.
+    pub fn check_follows(&self, earlier: &Self, name: &str) -> Result<()> {
+        let (owner, before) = (self.placed.access.owner, earlier.placed.access);
+        let is_strangers = ![before.owner, rustix::process::geteuid().as_raw()].contains(&owner);
+        let now = match self.placed.usurper(before) {
+            _ if self.id == earlier.id => return Ok(()),
+            _ if is_strangers => format!("user {owner}'s"),
+            Some(uid) => format!("what user {uid} has moved there"),
+            None => return Ok(()),
+        };
         Err(Error::not_found(format!(
-            "the dataset is gone, and {name:?} is now user {owner}'s; start the server again to serve that"
+            "the dataset is gone, and {name:?} is now {now}; start the server again to serve that"
         )))
     }
 }
@@ -163,8 +168,8 @@ impl ZarrStore {
     }
 
     /// What had its name.
-    pub fn subject(&self) -> Subject {
-        self.subject
+    pub fn subject(&self) -> &Subject {
+        &self.subject
     }
 
     /// A version of the pool that has it.

@@ -44,7 +44,7 @@ pub(super) fn folders<'a>(
     while let Some((path, Members { group, mut arrays, withheld })) = waiting.pop() {
         let mut withheld = Vec::from_iter(withheld.into_iter().map(|it| {
             let name = &it.spec.name;
-            format!("{name} (it lies outside, and is closed to some who may change what names it)")
+            format!("{name} (it lies outside, and is closed to some who may change what names it, or have moved either)")
         }));
         let groups = group.and_then(|it| groups_in.remove(it.name.as_str())).unwrap_or_default();
         if let Some(group) = group.filter(|_| !path.is_empty()) {
@@ -52,10 +52,10 @@ pub(super) fn folders<'a>(
             check_is_dataset(group, owners.chain(groups.iter().map(|it| it.access.owner)))?;
         }
         arrays.retain(|array| {
-            let Some(uid) = movers.stranger(array, array.access) else { return true };
+            let Some(uid) = movers.array(array).stranger() else { return true };
             let name = &array.spec.name;
             withheld.push(format!(
-                "{name} (user {uid} moved it there, and may not read it; to serve it, move it yourself)"
+                "{name} (user {uid} moved it there, and may not read it; to serve it, `saltpan mv` it away and back)"
             ));
             false
         });
