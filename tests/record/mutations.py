@@ -21,7 +21,7 @@ def slow_end_call(record):
             start = op["t1"] - 11
             while op["t1"] - start - timeline.starved(start, op["t1"]) < 10.5:
                 start -= 1
-            if not timeline.excused(op["node"], start, op["t1"]):
+            if op["t1"] - start <= 15 and not timeline.excused(op["node"], start, op["t1"]):
                 return op.update(te=start)
 
 
