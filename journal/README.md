@@ -771,6 +771,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [AVT9](bug-AVT9-advice-to-stage-a-whole-project.md) | A refused overwrite advised copying a whole project to flash |
 | [FEA7](bug-FEA7-the-server-followed-a-stranger.md) | The server followed a stranger who took its dataset's name |
 | [FEA4](bug-FEA4-an-export-lent-a-private-array.md) | A colleague's attribute brought a private array into an export |
+| [SVT6](bug-SVT6-a-staged-part-was-taken-for-saved.md) | A staged part was taken for a saved batch |
+| [SVT1](bug-SVT1-a-false-deadlock-on-another-connection.md) | A false `Deadlock` remained on another connection |
+| [SVT2](bug-SVT2-moves-misled-exports-and-the-server.md) | Moves misled an export and the server (also SVT7) |
+| [SVT3](bug-SVT3-two-wrong-claims-about-serving.md) | The manual made two wrong claims about serving (also SVT5) |
 | [RCK6](bug-RCK6-a-restart-changed-a-connections-user.md) | A restart changed a connection's user for good |
 | [STO3](bug-STO3-dead-only-drive-counted-as-healthy.md) | A node's only drive was dead, and the pool called itself healthy |
 | [STR1](bug-STR1-lost-scalar-stops-backups.md) | One lost scalar stopped every backup |

@@ -20,5 +20,6 @@ One run of that seed after the fix broke no promise.
 Neither lead's record was kept, so that these were their causes is not shown. The record's episode has two of five nodes away for 25 s, where a release for room is allowed, and its judge objected only to the time.
 
 **Left.** A first read waits only 1 s for the leader to hear that its node has readers. If the same leader hears nothing more before the node's process exits, it keeps nothing.
+This has not been shown. In the engine's simulation, each of five nodes was cut off at 30 moments in the first 12 ms of such a read, and killed as the begin returned. All 109 begins that succeeded had their version afterwards. A report that is held up while the begin's own question passes was not tried.
 
 **Tests.** In `engine::restarts`: `a_pause_` and `a_partition_does_not_use_up_the_time_that_readers_have_to_return`, and `a_reader_that_returns_late_gets_an_error`. The handover's deadline has none of its own.

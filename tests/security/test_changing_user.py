@@ -1,5 +1,7 @@
 """A program that takes another effective user for a while."""
 
+import time
+
 import pytest
 
 from standins import NOBODY
@@ -31,3 +33,31 @@ def test_a_connection_keeps_its_user_through_a_restart(second_user, start_pool, 
     stand_ins.wait_for_health()
     program.tell()
     assert program.finish().strip() == "0"
+
+
+HOLDING = f"""
+    import os
+    pool.create("a", (8, 1 << 18), "f4", mode=0o600)[:] = 5
+    snapshot = pool.snapshot("a")
+    os.seteuid({NOBODY})
+    input("changed\\n")
+    os.seteuid(0)
+    try:
+        print(snapshot["a"][2].max())
+    except saltpan.Error as error:
+        print(error)
+"""
+
+
+@pytest.mark.open_bug("SVT8")
+def test_a_snapshot_outlasts_a_crash_under_another_user(second_user, start_pool, monkeypatch):
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+    stand_ins = start_pool(5)
+    program = stand_ins.start(3, HOLDING)
+    program.hear()
+    stand_ins.kill(3)
+    stand_ins.up()
+    stand_ins.connect().open("a")[:] = 6
+    time.sleep(16)
+    program.tell()
+    assert program.finish().strip() == "5.0"
