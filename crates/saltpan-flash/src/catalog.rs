@@ -12,10 +12,12 @@ use crate::config::StoreConfig;
 use crate::drives::{DriveId, Drives, IO_ERROR_GRACE};
 use crate::quarantine::{Backoff, Quarantine};
 use crate::record::{EMPTY, PackedKey, Record};
-use crate::slab::{Slab, SlabId, SlabSet, SlotId};
+use crate::slab::{Class, Slab, SlabId, SlabSet, SlotId};
 
 /// Bounds the lists of changes. The node's next audit finds any that were left out.
 const MAX_UNREPORTED: usize = 1 << 20;
+/// A slab with room for so many more shards can have a full flush of its own.
+const SHARDS_OF_FLUSH: u64 = 8;
 
 /// A slot and the pages that go with it.
 #[derive(Clone)]
@@ -120,13 +122,17 @@ impl Catalog {
     }
 
     /// Takes a slot and warm pages, if any slab has both. Puts that come together share a sync only
-    /// within a slab, so one that has a flush to come is preferred.
+    /// within a slab, so one that has a flush to come is preferred to the gaps of a lower one.
     pub fn reserve(&mut self, set: SlabSet, pages: u32) -> Option<Room> {
         let take = |(id, slab): (SlabId, &mut Slab)| {
             let pages = slab.table.has_room().then(|| slab.warm.take(pages, pages))??;
             Some(Room { id: SlotId { slab: id, slot: slab.table.reserve() }, pages })
         };
-        let shared = self.slabs_of(set).filter(|(_, slab)| slab.has_flush_to_come()).find_map(take);
+        let is_for_sharing = |(_, slab): &(_, &mut Slab)| {
+            let is_roomy = slab.warm.pages() >= SHARDS_OF_FLUSH * u64::from(pages);
+            slab.has_flush_to_come() || set.class == Class::Bulk && is_roomy
+        };
+        let shared = self.slabs_of(set).filter(is_for_sharing).find_map(take);
         let room = shared.or_else(|| self.slabs_of(set).find_map(take))?;
         self.place(set.drive, pages);
         Some(room)

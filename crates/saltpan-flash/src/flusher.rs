@@ -10,6 +10,7 @@ use saltpan_runtime::{Disk, File};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use crate::catalog::Catalog;
 use crate::config::Durability;
 use crate::error::{Result, StoreError};
 use crate::shared::Shared;
@@ -49,6 +50,17 @@ pub async fn flush_cleared_slots(shared: &Arc<Shared>, set: SlabSet) {
         .collect();
     for flush in flushes {
         let _ = flush.await;
+    }
+}
+
+/// Starts to flush the lowest slab before `used` that has cleared slots, so that the next puts go there.
+/// A job that rewrites its data then overwrites what it has just freed, and keeps to the least flash.
+pub fn flush_cleared_below(shared: &Arc<Shared>, catalog: &mut Catalog, used: SlabId) {
+    let mut lower = catalog.slabs_of(used.set).take_while(|&(id, _)| id < used);
+    // A failed flush leaves its slots cleared, and is tried again only at the reclaimer's pace.
+    let lowest = lower.find(|(_, slab)| !slab.work.cleared.is_empty() && slab.failed_flushes == 0);
+    if let Some((id, slab)) = lowest.filter(|(_, slab)| !slab.has_flush_to_come()) {
+        drop(request(shared, id, slab, Durability::Synced));
     }
 }
 

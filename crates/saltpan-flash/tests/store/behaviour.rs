@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use super::*;
@@ -295,5 +296,33 @@ fn a_lone_shard_waits_for_no_other() {
         rig.disk.set_latency_ms(1..2);
         let (syncs, took) = cost_of_puts(&rig, 1, MIB).await;
         assert!(syncs == 1 && took < Duration::from_millis(10), "{syncs} {took:?}");
+    });
+}
+
+#[test]
+fn a_rewrite_goes_where_the_last_version_was_rather_than_to_spare_room() {
+    on_rig(async |mut rig| {
+        const SHARDS_OF_SLAB: u64 = 31;
+        rig.disk.set_latency_ms(1..2);
+        for number in 0..2 * SHARDS_OF_SLAB {
+            put(&rig.store, number, 4 * MIB).await.unwrap();
+        }
+        (SHARDS_OF_SLAB..2 * SHARDS_OF_SLAB).for_each(|number| rig.store.delete(key(number)));
+        // Until the reclaimer has flushed that, so that its next tick is far off.
+        let syncs = rig.host.host().metrics().counter("flash_syncs");
+        let before = syncs.get();
+        while syncs.get() == before {
+            sleep(Duration::from_millis(10)).await;
+        }
+        (0..SHARDS_OF_SLAB).for_each(|number| rig.store.delete(key(number)));
+        let puts = stream::iter(100..124).map(|number| put(&rig.store, number, 4 * MIB));
+        puts.buffer_unordered(3).try_collect::<()>().await.unwrap();
+
+        rig.restart(|disk| disk.delete("bulk-00001.slab")).await;
+        let in_first_slab = Vec::from_iter((100..124).filter(|&it| rig.store.contains(&key(it))));
+        assert!(in_first_slab.len() >= 18, "{in_first_slab:?}");
+        for number in in_first_slab {
+            assert_eq!(check(&rig.store, number, 4 * MIB).await, Ok(()));
+        }
     });
 }
