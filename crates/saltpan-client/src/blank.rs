@@ -45,8 +45,50 @@ impl Blank {
         }
     }
 
+    /// Likewise, into memory that would leave the processor's cache before it is used. An ordinary store
+    /// first reads the line that it is about to overwrite, which doubles the traffic.
+    pub(crate) fn paint_past_cache(&self, out: &mut [u8]) {
+        #[cfg(target_arch = "x86_64")]
+        if self.is_zeros() {
+            return stream_zeros(out);
+        }
+        self.paint(out);
+    }
+
     /// Whether it is the same again after so many bytes.
     pub(crate) fn repeats_after(&self, bytes: u64) -> bool {
         self.element.as_deref().is_none_or(|&(_, item_bytes)| bytes.is_multiple_of(item_bytes))
+    }
+}
+
+#[cfg(target_arch = "x86_64")]
+fn stream_zeros(out: &mut [u8]) {
+    use std::arch::x86_64::{__m128i, _mm_setzero_si128, _mm_sfence, _mm_stream_si128};
+
+    // SAFETY: any bits are a valid vector, and every such processor has these instructions. The fence
+    // comes before anything else can touch the bytes.
+    unsafe {
+        let (head, vectors, tail) = out.align_to_mut::<__m128i>();
+        head.fill(0);
+        tail.fill(0);
+        vectors.iter_mut().for_each(|vector| _mm_stream_si128(vector, _mm_setzero_si128()));
+        _mm_sfence();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn painting_past_the_cache_gives_the_same_bytes_at_any_alignment() {
+        for blank in [Blank::default(), Blank::new(&vec![1, 2].into(), 3)] {
+            for (start, len) in (0..33).flat_map(|start| [0, 1, 16, 4099].map(|len| (start, len))) {
+                let [mut plain, mut streamed] = [[7; 4200]; 2];
+                blank.paint(&mut plain[start..start + len]);
+                blank.paint_past_cache(&mut streamed[start..start + len]);
+                assert!(plain == streamed, "{start} {len}");
+            }
+        }
     }
 }
