@@ -104,6 +104,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [pco](pco.md) | Should a library replace our codec? |
 | [rice-coding](rice-coding.md) | Which cleverer coding also pays on real fields? |
 | [fitted-filters](fitted-filters.md) | Why had fitted filters failed, and what do they save in floating point? |
+| [stencil-writes](stencil-writes.md) | What is left to gain on the stencil's write side, and how soon is freed flash used again? |
 | [disk-stalls](disk-stalls.md) | What does the virtual disk stall on, and what does it spend its time on? |
 | [idle-processors](idle-processors.md) | Why did mapping a window wait for other processors, and do larger windows help? |
 | [what-binds-k-means](what-binds-k-means.md) | What binds a sweep of compressed data from the cache, and what could a quicker decoder save? |
