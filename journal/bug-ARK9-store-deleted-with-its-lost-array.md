@@ -23,6 +23,8 @@ An array that is deleted after its table has healed loses its store, as any read
 The simulation asked that no store be left at the end, and two of its 24 seeds then failed: one rebuilds the directory after three losses, and one overwrites lost bytes.
 A first replacement allowed stores after a ruin or a forced recovery. Seeds 14000040 and 14000120 showed that an outage of three holders does the same: reads raise `RangeLost`, and programs overwrite those bytes.
 The check now asks the directory why each store is left, and accepts that only if the run has given that reason. The nodes must report exactly as many.
+An independent checker (a model) found that still too wide. A store with no record must now be older than an accepted recovery, and one that was given up must hold an array that a read or a status has called lost.
+That alone was wrong: in seed 14000005 a ruin took a table, and its bytes were overwritten before anything read them. So such a store may also stay if it was opened before an outage ended.
 
 **Cost.** A store of which any byte is overwritten or deleted while three holders of its table are merely down stays for good, until the operator deletes it.
 

@@ -99,6 +99,7 @@ def test_tiles_holes_and_odd_shapes(pool):
         array[box] = values[box] = field(shape=values[box].shape)
     array[0, 20:30] = values[0, 20:30] = 0
     written, done = array.written_bytes, archive(pool, "a", to="files", jobs=1)
+    assert written == 4 * np.count_nonzero(values != -1)
     assert (done.archived_bytes, done.left_bytes, array.written_bytes) == (written, 0, written)
     np.testing.assert_array_equal(array[:], values)
     np.testing.assert_array_equal(zarr.open_group(done.url, mode="r")["a"][:], values)

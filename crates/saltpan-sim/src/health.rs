@@ -43,7 +43,9 @@ pub async fn status(
 ) -> Result<(DirectoryStatus, PoolStatus), String> {
     let status = cluster.on_any(rng, async |node| node.engine.status().await).await;
     let status = status.ok_or("no node gives a status")?;
-    Ok((status.directory.clone()?, status))
+    let directory = status.directory.clone()?;
+    cluster.history().called_lost.extend(directory.lost.iter().map(|it| it.0.clone()));
+    Ok((directory, status))
 }
 
 /// Waits until the nodes that run are up, the others down, every seat is filled and every byte is

@@ -68,6 +68,7 @@ pub async fn accept_recoveries(cluster: Arc<Cluster>) {
             let accept = async |node: Node| node.engine.catalog(&operator(), change).await;
             if cluster.on_any(&rng, accept).await == Some(Ok(())) {
                 cluster.history().count("forced recoveries that were accepted", 1);
+                crate::archives::note_recovery(&cluster);
             }
         }
     }

@@ -22,7 +22,7 @@ use crate::health::eventually;
 use crate::script::draw_bytes;
 use crate::{Promise, Violation};
 
-const NAME: &str = "placed";
+pub(super) const NAME: &str = "placed";
 const SHAPE: [usize; 2] = [12, 2000];
 const COMMIT_WITHIN: Duration = Duration::from_millis(9500);
 
@@ -103,8 +103,10 @@ impl Files {
             match rng.index(16) {
                 kind @ 0..4 => self.write(rng, area, kind < 3).await,
                 4 | 5 => {
-                    let (arrays, own) = (vec![self.array], rng.fork());
-                    let call = async move |node| drop(archive(&node, &own, FLAKY, arrays).await);
+                    let (arrays, own, cluster) =
+                        (vec![self.array], rng.fork(), self.cluster.clone());
+                    let call =
+                        async move |node| drop(archive(&cluster, &node, &own, FLAKY, arrays).await);
                     // It goes on beside the next calls.
                     let _ =
                         tokio::time::timeout(rng.millis(1..3000), self.cluster.on_any(rng, call))
@@ -192,6 +194,9 @@ impl Files {
             Ok::<_, Error>(out)
         };
         let read = self.cluster.on_any(rng, read).await?;
+        if let Err(Error { kind: ErrorKind::RangeLost(_), reason: None, .. }) = read {
+            self.cluster.history().called_lost.insert(NAME.into());
+        }
         let facts = &mut *self.facts.lock();
         let names = |error: &Error, is_changed| {
             let is_named = |path| error.message.contains(&format!("{path}\""));

@@ -21,7 +21,6 @@ use tokio::time::sleep;
 pub use self::files::Files;
 use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, operator};
-use crate::history::Excuse;
 use crate::scenario::{ARCHIVES, COLD, FLAKY};
 
 pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
@@ -36,7 +35,7 @@ pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
             .set_faults(COLD, ArchiveFaults { is_down: false, one_in: [0, 0, 60][rng.index(3)] });
         let chosen = Array::ALL.into_iter().filter(|&it| it != Array::Scratch && rng.percent(60));
         let chosen = chosen.map(|it| ids[it as usize]).collect();
-        let ending = archive(&node, &rng, COLD, chosen).await.unwrap_or_else(|error| {
+        let ending = archive(&cluster, &node, &rng, COLD, chosen).await.unwrap_or_else(|error| {
             tracing::debug!(target: "sim", "archiving failed: {error}");
             "failed"
         });
@@ -46,6 +45,7 @@ pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
 
 /// As `saltpan archive` does, but slowly, and now and then it dies halfway.
 async fn archive(
+    cluster: &Cluster,
     node: &Node,
     rng: &SeededRng,
     to: &str,
@@ -57,6 +57,10 @@ async fn archive(
     let txn = begin(node, arrays.into_iter().map(whole).collect()).await?;
     let store =
         Archiving::open(&txn, to.into(), members, [900, 5000, 40_000][rng.index(3)]).await?;
+    if let Progress::Opened { url, .. } = store.opened() {
+        let folder = url.rsplit('/').nth(1).expect("the pool named it").into();
+        cluster.history().stores_opened.insert(folder, cluster.world.now());
+    }
     let is_killed = async || {
         sleep(rng.millis(0..[1, 100, 2000][rng.index(3)])).await;
         rng.percent(4)
@@ -82,6 +86,28 @@ async fn begin(node: &Node, ranges: Vec<Declared>) -> Result<Transaction> {
     node.engine.begin(request).await
 }
 
+/// A forced recovery may drop the records of the stores that exist by then, and of no later one.
+pub fn note_recovery(cluster: &Cluster) {
+    let Some(archives) = &cluster.archives else { return };
+    let files = ARCHIVES.iter().flat_map(|name| archives.files(name)).filter(|it| is_private(it));
+    let stores = files.filter_map(|it| it.split('/').nth(1).map(String::from));
+    cluster.history().stores_at_recovery.extend(stores);
+}
+
+/// The names of the arrays whose chunks a store has.
+fn arrays_in(cluster: &Cluster, store: &str) -> Vec<String> {
+    let archives = cluster.archives.as_ref().expect("it has a store");
+    if archives.files(FLAKY).iter().any(|it| it.starts_with(store)) {
+        return vec![files::NAME.into()];
+    }
+    let (files, ids) = (archives.files(COLD), cluster.arrays.borrow().clone().unwrap_or_default());
+    let has_chunks = |array: &Array| {
+        let folder = format!("{store}data.zarr/{}/", ids[*array as usize]);
+        files.iter().any(|it| it.starts_with(&folder))
+    };
+    Array::ALL.into_iter().filter(has_chunks).map(Array::name).collect()
+}
+
 /// Once every array is deleted. A store may be left only for a reason that this run has given, and the nodes
 /// must report exactly those.
 pub async fn find_leak(cluster: &Cluster) -> Result<(), String> {
@@ -103,7 +129,7 @@ pub async fn find_leak(cluster: &Cluster) -> Result<(), String> {
     }
 }
 
-/// Saved bytes may be called lost only in an outage or a ruin, and only a forced recovery may drop a record.
+/// It must be older than the outage or the recovery that is its reason, or hold an array that was seen lost.
 async fn may_be_kept(cluster: &Cluster, store: &str) -> bool {
     let name = store.split('/').nth(1).expect("it lies in the private folder");
     let [_, writer, parts, seed] = Vec::from_iter(name.split('-'))[..] else { return false };
@@ -116,11 +142,10 @@ async fn may_be_kept(cluster: &Cluster, store: &str) -> bool {
     let history = cluster.history();
     match answer {
         Ok(Answer::Store(StoreVerdict::GivenUpAsLost)) => {
-            history.disturbances.iter().any(|it| matches!(it.kind, Excuse::Outage | Excuse::Ruin))
+            history.has_exposed(name)
+                || arrays_in(cluster, store).iter().any(|it| history.has_lost(it))
         }
-        Ok(Answer::Store(StoreVerdict::Unrecorded)) => {
-            history.counts.contains_key("forced recoveries that were accepted")
-        }
+        Ok(Answer::Store(StoreVerdict::Unrecorded)) => history.stores_at_recovery.contains(name),
         _ => false,
     }
 }
