@@ -64,4 +64,4 @@ Seconds for 30 sweeps, in three rounds with the order changed. *Changed* has the
 
 On the first machine a like mix with four extents took a late sweep from 0.79 s to 0.70, in two runs against three. Switched from sweep to sweep it gained only 0.9%, [as earlier](write-path.md#each-change-by-itself);
 I suspect that each switch costs the cache more than the sweep gains. So it may be worth 7% of the stencil. It takes 8 MiB more of a stand-in, which made the early sweeps read 9% more, and does nothing for nodes of 320 MiB or more.
-**It is the next thing to build**, and needs the tests of memory and of stranded extents, whose bounds follow from the outbox.
+**It is the next thing to build** ([the patch](../bench/results/fourth-extent.patch)), and needs the tests of memory and of stranded extents, whose bounds follow from the outbox.

@@ -44,6 +44,12 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `cc5883bc` | Archiving, files in place and S3 | 15 | ARK | 5 | 1 | 0 | 0 | 1 | Not counted | Not counted |
 | `cc5883bc` | Clones, the log, schedules and quotas | 15 | SHA | 2 | 2 | 0 | 0 | 5 | Not counted | 1 |
 | `cc5883bc` | Serving, login machines, and values through xarray | 20 | SRV | 0 | 2 | 1 | 1 | 2 | Not counted | Not counted |
+| `994d467d` | Archives, clones, serving and unsaved steps, together | 20 | FEA | 4 | 2 | 1 | 0 | 1 | Not counted | 7 |
+| `994d467d` on | The release: old pools and programs, packages, cgroup v2, rolling upgrades | 80 | RLS | 0 | 1 | 0 | 0 | 6 | Not counted | Not counted |
+| `c631e672` | The short manual, as a newcomer | 15 | NEW | 0 | 0 | 0 | 0 | 5 | 0 | 0 |
+| `994d467d`, `7ad4fbd2` | All features, by a recorded check | 60 | RCK | 0 | 0 | 0 | 0 | 1 | 0 | 1 |
+| `d637c9ef` | Serving, exports, and programs across restarts | 12 | SVT | 1 | 1 | 2 | 0 | 4 | Not counted | 7 |
+| `d637c9ef` | Archives through forced recoveries | 14 | AVT | 2 | 1 | 0 | 0 | 6 | 4 | 3 |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
@@ -80,9 +86,11 @@ At `cc5883bc` and `01c7d227`, with clones, archives, serving and the log, a test
 One was RCK6. In the other (RCK7, history seed 77307) a node got no lock for 10.03 s, against the limit of 10. Its small commits seem to have queued behind its own commit of thousands of extents. The machine's load is the likely cause, but that is not shown.
 That tester also found three tests that had become weaker, which are mended. One mutation of the record, an end call of 11 s, is missed if its node happens to be paused (RCK8).
 While the fuzzer's new attack `raw-small-reads` was in the deck of CI's seed, it paused victims for 1.2 s, with the disk 0.9 s late. That is SEC39. Reads name no payer, so drives do not pace them; that this is the cause is a guess.
-No tester has tried rolling upgrades, the packages, the fix of UNS6, or the fixes of the ARK, SHA and SRV finds.
 
-No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds. Nor has any tried stand-ins under cgroup v2.
+Those features' fixes did not converge before 0.4: the testers of the first fixes made 8 finds, and the testers of those fixes 17, of which three lost data. Most needed two rare things at once.
+Three of the newcomer's finds are open, and are only words: `status` says "give them a moment" of nodes that wait for a rebuild, and counts the arrays of jobs that `ls` hides; and `saltpan job` lists Python's commands without their verbs.
+
+No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds.
 
 No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNX2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
 Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.
