@@ -87,7 +87,8 @@ class Array(Node[_native.ArrayInfo]):
         if self._pin and self._id in self._pin.appended:
             raise NotRepeatable(
                 f"steps that are not saved yet have appended to {self.name!r}, and a copy would "
-                "lack their rows; make it in the step after a save, or once the loop has ended"
+                "lack their rows, as would a comparison; make it in the step after a save, or once "
+                "the loop has ended"
             )
 
     @property

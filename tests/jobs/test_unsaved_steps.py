@@ -491,7 +491,7 @@ def test_snapshots_truncations_and_later_backups_do_not_take_the_last_save(
 def test_no_copy_lacks_the_rows_of_unsaved_steps(stand_ins, pool, tmp_path, every):
     """AVT4. A repeatable block may see the last save's lengths, but not keep them."""
     code = f"""
-        from saltpan.housekeeping import back_up
+        from saltpan.housekeeping import back_up, diff
         from saltpan.transfer import export_dataset
         rows, empty = pool.open("g/rows"), pool.open("empty")
         for step in team.steps(3, save_every={every}):
@@ -506,6 +506,7 @@ def test_no_copy_lacks_the_rows_of_unsaved_steps(stand_ins, pool, tmp_path, ever
                         lambda: pool.create_snapshot("named", "g"),
                         lambda: back_up(pool, "g", "{tmp_path}/backup"),
                         lambda: export_dataset(pool, "g", "{tmp_path}/g.nc"),
+                        lambda: list(diff(pool, "g/rows", "other")),
                     ]):
                         try:
                             call()

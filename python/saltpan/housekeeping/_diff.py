@@ -79,6 +79,8 @@ def _stored(attrs: dict[str, Any], key: str) -> str | None:
 
 
 def _array_differences(one: Array, other: Array) -> Iterator[str]:
+    one._check_has_all_rows()
+    other._check_has_all_rows()
     for aspect in ("dims", "dtype", "shape"):
         if getattr(one, aspect) != getattr(other, aspect):
             yield f"differ in {aspect}: {getattr(one, aspect)} and {getattr(other, aspect)}"
