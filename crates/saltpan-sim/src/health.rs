@@ -44,7 +44,6 @@ pub async fn status(
     let status = cluster.on_any(rng, async |node| node.engine.status().await).await;
     let status = status.ok_or("no node gives a status")?;
     let directory = status.directory.clone()?;
-    cluster.history().called_lost.extend(directory.lost.iter().map(|it| it.0.clone()));
     Ok((directory, status))
 }
 

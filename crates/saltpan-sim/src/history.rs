@@ -39,10 +39,10 @@ pub struct History {
     pub cloners: Arc<()>,
     /// The folders of the stores that the archives had whenever a forced recovery was accepted.
     pub stores_at_recovery: BTreeSet<String>,
-    /// When each store had been opened, by its folder.
-    pub stores_opened: BTreeMap<String, Duration>,
-    /// The arrays that a status, or a read that is not among the `transactions`, has called lost.
-    pub called_lost: BTreeSet<String>,
+    /// The folders of the stores that have been opened.
+    pub stores_opened: BTreeSet<String>,
+    /// Those that had been opened by the end of a fault that may have lost their tables.
+    pub stores_exposed: BTreeSet<String>,
 }
 
 /// A clone of an array, and the bytes that it must have.
@@ -182,26 +182,9 @@ impl History {
             .any(|disturbance| applies(disturbance.kind) && overlaps(&disturbance.time))
     }
 
-    /// Whether a status or a read has called this array lost, in a run that gave cause for that.
-    pub fn has_lost(&self, array: &str) -> bool {
-        let names_it = |error: &Error| {
-            matches!(error.kind, ErrorKind::RangeLost(_)) && error.name.as_deref() == Some(array)
-        };
-        let has_heard = |txn: &Txn| {
-            matches!(&txn.begun, Some((_, Err(error))) if names_it(error))
-                || (txn.steps.iter()).any(
-                    |it| matches!(it, Step::Read { result: Err(error), .. } if names_it(error)),
-                )
-        };
-        self.disturbances.iter().any(|it| matches!(it.kind, Excuse::Outage | Excuse::Ruin))
-            && (self.called_lost.contains(array) || self.transactions.iter().any(has_heard))
-    }
-
-    /// Whether a store is older than the end of an outage, with which a ruin also starts. Its bytes may then
-    /// have been overwritten as lost before any read or status saw that.
-    pub fn has_exposed(&self, store: &str) -> bool {
-        let mut outages = self.disturbances.iter().filter(|it| it.kind == Excuse::Outage);
-        self.stores_opened.get(store).is_some_and(|&at| outages.any(|it| at <= it.time.end))
+    /// Called once a fault that may lose tables is over. It excuses no store that is opened later.
+    pub fn expose_stores(&mut self) {
+        self.stores_exposed.clone_from(&self.stores_opened);
     }
 
     pub fn note_breach(&mut self, promise: Promise, detail: String) {

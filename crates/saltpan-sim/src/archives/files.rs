@@ -22,7 +22,7 @@ use crate::health::eventually;
 use crate::script::draw_bytes;
 use crate::{Promise, Violation};
 
-pub(super) const NAME: &str = "placed";
+const NAME: &str = "placed";
 const SHAPE: [usize; 2] = [12, 2000];
 const COMMIT_WITHIN: Duration = Duration::from_millis(9500);
 
@@ -194,9 +194,6 @@ impl Files {
             Ok::<_, Error>(out)
         };
         let read = self.cluster.on_any(rng, read).await?;
-        if let Err(Error { kind: ErrorKind::RangeLost(_), reason: None, .. }) = read {
-            self.cluster.history().called_lost.insert(NAME.into());
-        }
         let facts = &mut *self.facts.lock();
         let names = |error: &Error, is_changed| {
             let is_named = |path| error.message.contains(&format!("{path}\""));

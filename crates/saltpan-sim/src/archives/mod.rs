@@ -22,6 +22,10 @@ pub use self::files::Files;
 use crate::arrays::Array;
 use crate::cluster::{Cluster, Node, operator};
 use crate::scenario::{ARCHIVES, COLD, FLAKY};
+use crate::{Promise, Violation};
+
+/// The file that a store has while the directory should have a record of it.
+const MARK: &str = "recorded/name";
 
 pub async fn archive_shared_arrays(cluster: Arc<Cluster>, node: Node) {
     let (rng, archives) = (cluster.world.rng(), cluster.archives.clone().expect("it has them"));
@@ -59,7 +63,7 @@ async fn archive(
         Archiving::open(&txn, to.into(), members, [900, 5000, 40_000][rng.index(3)]).await?;
     if let Progress::Opened { url, .. } = store.opened() {
         let folder = url.rsplit('/').nth(1).expect("the pool named it").into();
-        cluster.history().stores_opened.insert(folder, cluster.world.now());
+        cluster.history().stores_opened.insert(folder);
     }
     let is_killed = async || {
         sleep(rng.millis(0..[1, 100, 2000][rng.index(3)])).await;
@@ -94,18 +98,29 @@ pub fn note_recovery(cluster: &Cluster) {
     cluster.history().stores_at_recovery.extend(stores);
 }
 
-/// The names of the arrays whose chunks a store has.
-fn arrays_in(cluster: &Cluster, store: &str) -> Vec<String> {
-    let archives = cluster.archives.as_ref().expect("it has a store");
-    if archives.files(FLAKY).iter().any(|it| it.starts_with(store)) {
-        return vec![files::NAME.into()];
-    }
-    let (files, ids) = (archives.files(COLD), cluster.arrays.borrow().clone().unwrap_or_default());
-    let has_chunks = |array: &Array| {
-        let folder = format!("{store}data.zarr/{}/", ids[*array as usize]);
-        files.iter().any(|it| it.starts_with(&folder))
+/// Between faults: no node may report more kept stores than the faults so far explain, so that a later
+/// outage cannot excuse one that was given up before it. It sends nothing and draws nothing.
+pub fn check_reported(cluster: &Cluster) -> Result<(), Violation> {
+    let Some(archives) = &cluster.archives else { return Ok(()) };
+    let reported = cluster.running().iter().map(reported_by).max().unwrap_or(0);
+    let files = Vec::from_iter(ARCHIVES.iter().flat_map(|name| archives.files(name)));
+    let marks = files.iter().filter(|it| is_private(it) && it.ends_with(MARK));
+    let history = cluster.history();
+    let is_excused = |name: &&str| {
+        history.stores_exposed.contains(*name) || history.stores_at_recovery.contains(*name)
     };
-    Array::ALL.into_iter().filter(has_chunks).map(Array::name).collect()
+    let excused = Vec::from_iter(marks.filter_map(|it| it.split('/').nth(1)).filter(is_excused));
+    if reported > excused.len() as u64 {
+        return Promise::Collected.broken(format!(
+            "a node keeps {reported} stores, and faults explain only {excused:?}"
+        ));
+    }
+    Ok(())
+}
+
+/// How many stores that nothing maps this node says it has kept.
+fn reported_by(node: &Node) -> u64 {
+    node.engine.host().metrics().counter("unmapped_stores").get()
 }
 
 /// Once every array is deleted. A store may be left only for a reason that this run has given, and the nodes
@@ -116,20 +131,19 @@ pub async fn find_leak(cluster: &Cluster) -> Result<(), String> {
     let left = ARCHIVES.iter().flat_map(|name| archives.files(name)).filter(|it| is_private(it));
     let left = Vec::from_iter(left);
     let mut kept = Vec::new();
-    for store in left.iter().filter_map(|it| it.strip_suffix("recorded/name")) {
+    for store in left.iter().filter_map(|it| it.strip_suffix(MARK)) {
         kept.extend(may_be_kept(cluster, store).await.then_some(store));
     }
     if let Some(path) = left.iter().find(|path| !kept.iter().any(|it| path.starts_with(it))) {
         return Err(format!("an archive still has {path:?}"));
     }
-    let of_node = |it: &Node| it.engine.host().metrics().counter("unmapped_stores").get();
-    match cluster.running().iter().map(of_node).sum::<u64>() {
+    match cluster.running().iter().map(reported_by).sum::<u64>() {
         reported if reported == kept.len() as u64 => Ok(()),
         reported => Err(format!("nodes report {reported} stores, and the archives have {kept:?}")),
     }
 }
 
-/// It must be older than the outage or the recovery that is its reason, or hold an array that was seen lost.
+/// It must be older than the end of the fault, or the recovery, that is its reason.
 async fn may_be_kept(cluster: &Cluster, store: &str) -> bool {
     let name = store.split('/').nth(1).expect("it lies in the private folder");
     let [_, writer, parts, seed] = Vec::from_iter(name.split('-'))[..] else { return false };
@@ -141,10 +155,7 @@ async fn may_be_kept(cluster: &Cluster, store: &str) -> bool {
     let answer = node.control.ask(query, Freshness::Newest, Duration::from_secs(5)).await;
     let history = cluster.history();
     match answer {
-        Ok(Answer::Store(StoreVerdict::GivenUpAsLost)) => {
-            history.has_exposed(name)
-                || arrays_in(cluster, store).iter().any(|it| history.has_lost(it))
-        }
+        Ok(Answer::Store(StoreVerdict::GivenUpAsLost)) => history.stores_exposed.contains(name),
         Ok(Answer::Store(StoreVerdict::Unrecorded)) => history.stores_at_recovery.contains(name),
         _ => false,
     }

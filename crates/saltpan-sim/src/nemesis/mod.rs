@@ -10,6 +10,8 @@ mod reboots;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -22,7 +24,7 @@ use self::fault::{Fault, Loss, Strike, draw_bad_conditions};
 pub use self::histories::Histories;
 use crate::cluster::{Cluster, address};
 use crate::history::Excuse;
-use crate::{Promise, Violation, health, operator};
+use crate::{Promise, Violation, archives, health, operator};
 
 pub struct Nemesis {
     cluster: Arc<Cluster>,
@@ -32,6 +34,8 @@ pub struct Nemesis {
     /// See [`Histories::take_first_images`].
     first_images: Vec<DiskImage>,
     aim: Aim,
+    /// This episode's outage may fail any call, but is no reason to call a store's table lost.
+    spares_tables: AtomicBool,
 }
 
 impl Nemesis {
@@ -39,7 +43,14 @@ impl Nemesis {
         let backups = cluster.numbers().map(|_| Vec::new()).collect();
         let rng = cluster.world.rng();
         let aim = Aim::new(cluster.clone(), rng.clone());
-        Self { cluster: cluster.clone(), rng, backups, first_images, aim }
+        Self {
+            cluster: cluster.clone(),
+            rng,
+            backups,
+            first_images,
+            aim,
+            spares_tables: false.into(),
+        }
     }
 
     pub async fn run(mut self) -> Result<(), Violation> {
@@ -48,13 +59,23 @@ impl Nemesis {
                 backups.push(disk.copy());
             }
             sleep(self.rng.millis(200..3000)).await;
+            archives::check_reported(&self.cluster)?;
+            let earlier = self.cluster.history().disturbances.len();
             self.episode().await?;
             self.cluster.numbers().for_each(|node| self.cluster.start(node));
             self.await_recovery().await?;
             self.cluster.withdraw(|_| true);
+            let mut history = self.cluster.history();
+            let had_outage =
+                history.disturbances[earlier..].iter().any(|it| it.kind == Excuse::Outage);
+            if !self.spares_tables.swap(false, Relaxed) && had_outage {
+                history.expose_stores();
+            }
         }
+        archives::check_reported(&self.cluster)?;
         if self.cluster.scenario.ends_in_ruin {
             self.ruin().await;
+            self.cluster.history().expose_stores();
         }
         Ok(())
     }
@@ -71,6 +92,7 @@ impl Nemesis {
         }
         if scenario.has_reboots && self.rng.percent(30) {
             self.announce("StaggeredBoot", format_args!("every node"));
+            self.spares_tables.store(true, Relaxed);
             return reboots::boot_in_turn(&self.cluster, &self.rng).await;
         }
         if let Some(node) = scenario.convert.filter(|_| self.rng.percent(40)) {
@@ -202,6 +224,7 @@ impl Nemesis {
         let (hung, other) = (self.aim.choose().await, self.aim.choose().await);
         self.announce("HangAndRestart", format_args!("node {hung} hangs, {other} hangs or dies"));
         cluster.excuse(Excuse::Outage);
+        self.spares_tables.store(true, Relaxed);
         cluster.disks[hung].set_hung(true);
         if rng.percent(70) {
             cluster.kill(other)
@@ -358,6 +381,7 @@ impl Nemesis {
         let length = self.draw_length();
         self.announce("FillAllDisks", format_args!("for {length:?}"));
         self.cluster.excuse(Excuse::Outage);
+        self.spares_tables.store(true, Relaxed);
         self.cluster.disks.iter().for_each(|disk| disk.set_full(true));
         sleep(length).await;
         self.cluster.disks.iter().for_each(|disk| disk.set_full(false));
