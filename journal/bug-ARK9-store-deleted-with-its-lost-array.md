@@ -32,7 +32,7 @@ A second checker (a model) found that too wide again, and it was narrowed as fol
 - Full disks, a hang with restarts and a staggered boot excuse nothing. Seeds with archives draw only the first of these.
 - Before each episode, and after the last, no node may report more kept stores than the faults so far excuse.
 
-Seeds 14000000 to 14000240 pass, and the first 61 give the same summed counts as before. With no excuse for a store that was given up, 14000005, 14000086, 14000104, 14000108 and 14000130 fail at the end, so the rule is in use. No seed has yet been seen to fail the count between episodes.
+Seeds 14000000 to 14000240 pass, and the first 61 give the same summed counts as before. With no excuse for a store that was given up, six of the first 151 fail at the end (14000005, 14000086, 14000104, 14000108, 14000130 and 14000140), so the rule is in use. No seed has yet been seen to fail the count between episodes.
 
 **What the check still excuses.** Either case can hide a store that is wrongly kept and reported. Neither excuses a lost byte, or a store that the nodes do not report.
 
