@@ -22,6 +22,13 @@ fn compressed(codec: Codec, plain: &[u8]) -> Vec<u8> {
     out
 }
 
+fn adler32(bytes: &[u8]) -> (u32, u32) {
+    bytes.iter().fold((1, 0), |(low, high), &byte| {
+        let low = (low + u32::from(byte)) % 65_521;
+        (low, (high + low) % 65_521)
+    })
+}
+
 const COMPRESSORS: [Codec; 3] = [Codec::Zlib, Codec::Gzip, Codec::Zstd];
 
 #[test]
@@ -48,7 +55,10 @@ proptest! {
         let place = place.index(stream.len());
         stream[place] ^= flip;
         stream.truncate(if is_cut { place } else { usize::MAX });
-        prop_assert!(decode(stream, &[codec], plain.len()).ok().is_none_or(|it| it == plain));
+        // Adler-32 is weak on small values: now and then one flip leaves a valid zlib stream.
+        let collides = |it: &[u8]| codec == Codec::Zlib && adler32(it) == adler32(&plain);
+        let decoded = decode(stream, &[codec], plain.len()).ok();
+        prop_assert!(decoded.is_none_or(|it| it == plain || collides(&it)));
     }
 
     #[test]
