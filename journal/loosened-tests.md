@@ -436,4 +436,4 @@ PRG7's fix was then undone. Its four passing cases are expected failures again, 
 ## A collision of Adler-32
 
 `a_damaged_stream_with_a_checksum_never_gives_other_values` failed once in CI, on a random case. One flipped byte of a zlib stream changed three of 972 values by -2, +3 and -1, which leaves both of Adler-32's sums as they were.
-Python's `zlib` gave the same values for that stream, so no decoder can tell. The test now accepts other values only from zlib, and only if their Adler-32 is the original's. The pool's own stores use CRC-32C.
+Python's `zlib` gave the same values for that stream, so no decoder can tell. The test now accepts other values only from a zlib stream with a flip in its body, as an independent tester (a model) asked, and only if their Adler-32 is the original's. The pool's own stores use CRC-32C.

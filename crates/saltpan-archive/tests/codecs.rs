@@ -53,10 +53,12 @@ proptest! {
     ) {
         let mut stream = compressed(codec, &plain);
         let place = place.index(stream.len());
+        let is_in_body = (2..stream.len() - 4).contains(&place);
         stream[place] ^= flip;
         stream.truncate(if is_cut { place } else { usize::MAX });
         // Adler-32 is weak on small values: now and then one flip leaves a valid zlib stream.
-        let collides = |it: &[u8]| codec == Codec::Zlib && adler32(it) == adler32(&plain);
+        let may_collide = codec == Codec::Zlib && !is_cut && flip != 0 && is_in_body;
+        let collides = |it: &[u8]| may_collide && adler32(it) == adler32(&plain);
         let decoded = decode(stream, &[codec], plain.len()).ok();
         prop_assert!(decoded.is_none_or(|it| it == plain || collides(&it)));
     }
