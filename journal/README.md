@@ -1106,6 +1106,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [END](bug-END-imports-that-misread-labels.md) | Imports that misread labels |
 | [A part's error](bug-a-parts-error-ended-its-batch.md) | A batch's end raised the error of a part |
 | [FIN3](bug-FIN3-a-lost-abort-gives-a-deadlock.md) | A lost abort gives its thread a false `Deadlock` |
+| [FNL6](bug-FNL6-a-users-calls-queue-on-one-node.md) | One user's small calls queue on one node (open) |
 | [REC31](bug-REC31-a-copy-captures-a-node-that-lacks-members.md) | A copy captures a node that lacks some members |
 | [REC32](bug-REC32-a-returning-voter-waited-to-join.md) | A voter that came back from a history that was given up did not join |
 | [ARR8](bug-ARR8-a-repeated-task-fails-an-import.md) | A repeated Dask task fails an import |

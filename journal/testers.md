@@ -50,6 +50,7 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `994d467d`, `7ad4fbd2` | All features, by a recorded check | 60 | RCK | 0 | 0 | 0 | 0 | 1 | 0 | 1 |
 | `d637c9ef` | Serving, exports, and programs across restarts | 12 | SVT | 1 | 1 | 2 | 0 | 4 | Not counted | 7 |
 | `d637c9ef` | Archives through forced recoveries | 14 | AVT | 2 | 1 | 0 | 0 | 6 | 4 | 3 |
+| `f6293204` | The last fixes, and the release check | 35 | FNL | 0 | 1 | 0 | 0 | 7 | 2 | 2 |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
@@ -88,6 +89,8 @@ That tester also found three tests that had become weaker, which are mended. One
 While the fuzzer's new attack `raw-small-reads` was in the deck of CI's seed, it paused victims for 1.2 s, with the disk 0.9 s late. That is SEC39. Reads name no payer, so drives do not pace them; that this is the cause is a guess.
 
 Those features' fixes did not converge before 0.4: the testers of the first fixes made 8 finds, and the testers of those fixes 17, of which three lost data. Most needed two rare things at once.
+The last tester found no loss in the fixes of those, and one sibling, in `diff`, whose fix of two lines came after the release check.
+The index of promises lacks three of the manual's, which have tests: the guard of `export --overwrite`, copies between saves, and moved private arrays.
 Three of the newcomer's finds are open, and are only words: `status` says "give them a moment" of nodes that wait for a rebuild, and counts the arrays of jobs that `ls` hides; and `saltpan job` lists Python's commands without their verbs.
 
 No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds.

@@ -6,6 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from standins import default_environment
 
 _ROLES = "cutter=1,reader=1,appender=1,totaller,lodger=1,housekeeper,exporter,forecaster=1"
@@ -57,3 +59,18 @@ def test_a_record_with_readers_over_http_and_a_node_that_only_runs_programs_keep
     assert summary["violations"] == {}
     assert {"160", "161", "162", "163"} <= summary["checked"].keys()
     assert done.returncode == 0
+
+
+@pytest.mark.open_bug("FNL6", shows="rarely", raises=AssertionError)
+def test_no_small_update_waits_ten_seconds_behind_its_users_other_calls() -> None:
+    command = [sys.executable, "-m", "tests.record", "--nodes", "8", "--seconds", "100"]
+    command += ["--ballast", "32", "--seed", "91000"]
+    command += ["--dir", os.environ.get("SALTPAN_TEST_DIR", "/var/tmp")]
+    root, env = Path(__file__).parents[2], default_environment()
+    done = subprocess.run(command, cwd=root, env=env, stdout=subprocess.PIPE, text=True)
+    print(done.stdout)
+    violations = json.loads(done.stdout.splitlines()[-1])["violations"]
+    stalls = violations.pop("7: a small update on an unharmed node stalled", 0)
+    if violations:
+        pytest.fail(f"other promises were broken: {violations}")
+    assert stalls == 0
