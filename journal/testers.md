@@ -104,6 +104,7 @@ Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JO
 Each was seen once, or comes from reading.
 
 - A view's version was once gone after a reboot (`tests.record`, seed 7131), and a served one after outages of 7 s. [SRV6](bug-SRV6-versions-given-up-under-a-claim.md) has ways to that, now closed; neither run was kept, so they may have had another.
+- Two seeds of the simulation broke Progress at `cdbad39f`, and have not been read. In 20943346 a healthy node could not commit for 10.9 s. In 8943436 a begin found no leader for 8 s. `saltpan-sim SEED 1` replays each. Neither has an expected failure yet.
 - Once, after every disk had been put back from an image, `status` did not name two stores that the pool kept (FNL3). Their writers' incarnation was above the node's, so they probably count as still needed.
 - The flash store's test of power cuts is too small to reach the early reuse of freed slots, which needs 128 MiB on a drive (FNL4). A tester's script held from outside.
 - `status` blamed "another key" in 4 of about 800 reports, probably as a frozen node was killed.
