@@ -159,9 +159,9 @@ def test_the_map_of_the_code_names_every_crate_and_only_files_that_exist():
 def test_the_known_issues_are_the_bugs_whose_tests_are_expected_to_fail():
     marked = set()
     for file in [*ROOT.glob("tests/**/*.py"), *ROOT.glob("crates/**/*.rs")]:
-        marked |= set(re.findall(r'(?:open_bug\(\s*"|Known issue )([A-Z]+\d+)', file.read_text()))
+        marked |= set(re.findall(r'(?:open_bug\(\s*"|Known issue )([A-Z]+\d+b?)', file.read_text()))
     known_issues = README.read_text().partition("\n## Known issues")[2]
-    assert set(re.findall(r"(?m)^\| ([A-Z]+\d+) \|", known_issues)) == marked
+    assert set(re.findall(r"(?m)^\| ([A-Z]+\d+b?) \|", known_issues)) == marked
 
 
 def test_the_examples_of_teams_are_right_on_several_ranks(stand_ins, pool):

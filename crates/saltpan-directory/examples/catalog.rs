@@ -74,7 +74,7 @@ fn main() {
         capacity_bytes: 1 << 40,
         directory_bytes: 1 << 40,
         programs_only: false,
-        release: Default::default(),
+        release: saltpan_proto::release::Release::own().clone(),
     };
     apply(directory, join);
     apply(directory, Command::Ready { node: NODE, incarnation: INCARNATION });

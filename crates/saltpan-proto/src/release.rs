@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, NodeId, Reason, Result, User, planted};
 
 /// The format of a pool that this release founds or finalizes.
-const NEWEST: Format = Format(10);
+const NEWEST: Format = Format(11);
 /// The oldest format that this release can keep to.
 const OLDEST: Format = Format(10);
 
@@ -40,6 +40,17 @@ pub enum Gate {
     /// For [`Upgrade::Planted`].
     #[cfg(feature = "planted")]
     Planted,
+}
+
+impl Gate {
+    /// The first format in which it is open.
+    fn format(self) -> Format {
+        #[cfg(feature = "planted")]
+        if self == Self::Planted {
+            return Format(NEWEST.0 + 1);
+        }
+        NEWEST
+    }
 }
 
 /// A release, and the formats of the pools in which it can run.
@@ -123,8 +134,8 @@ pub struct PoolFormat {
 impl PoolFormat {
     /// Whether what is behind a gate may be stored and sent. A node's copy may lag, and then says no
     /// for longer. In the state machine, ask the directory's own.
-    pub fn allows(self, _: Gate) -> bool {
-        self.in_use >= Release::own().newest
+    pub fn allows(self, gate: Gate) -> bool {
+        self.in_use >= gate.format()
     }
 
     /// Takes a step that the directory has checked.

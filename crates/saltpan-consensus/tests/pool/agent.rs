@@ -59,7 +59,7 @@ impl Agent {
             capacity_bytes: 1 << 30,
             directory_bytes: 1 << 40,
             programs_only: false,
-            release: Default::default(),
+            release: saltpan_proto::release::Release::own().clone(),
         };
         let Ok(Ok(Applied::Joined(incarnation))) = self.control.submit(join, WITHIN).await else {
             return None;

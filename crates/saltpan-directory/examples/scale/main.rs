@@ -113,7 +113,7 @@ impl Bench {
                 capacity_bytes,
                 directory_bytes: 1 << 40,
                 programs_only: false,
-                release: Default::default(),
+                release: saltpan_proto::release::Release::own().clone(),
             });
             bench.apply(Command::Ready { node, incarnation: bench.incarnation(node) });
         }

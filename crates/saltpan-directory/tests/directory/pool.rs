@@ -165,7 +165,7 @@ impl Pool {
             capacity_bytes: 1 << 30,
             directory_bytes: 1 << 40,
             programs_only: false,
-            release: Default::default(),
+            release: saltpan_proto::release::Release::own().clone(),
         }
     }
 

@@ -17,7 +17,7 @@ fn start(pool: &mut Pool, node: u32, newest: u32) -> Result<Applied> {
 
 fn require(pool: &mut Pool, uid: u32, without: &[u32]) -> Result<Applied> {
     let without = without.iter().copied().map(NodeId).collect();
-    pool.apply(Command::Upgrade(Upgrade::Require { format: Format(11), without, user: user(uid) }))
+    pool.apply(Command::Upgrade(Upgrade::Require { format: Format(12), without, user: user(uid) }))
 }
 
 fn formats(pool: &mut Pool) -> [u32; 2] {
@@ -27,10 +27,10 @@ fn formats(pool: &mut Pool) -> [u32; 2] {
     [format.in_use.0, format.required.0]
 }
 
-/// Five nodes of format 10, of which the first four have been upgraded.
+/// Five nodes of format 11, of which the first four have been upgraded.
 fn nearly_upgraded() -> Pool {
     let mut pool = Pool::new(5);
-    (0..4).for_each(|node| _ = start(&mut pool, node, 11).expect("it is the next release"));
+    (0..4).for_each(|node| _ = start(&mut pool, node, 12).expect("it is the next release"));
     pool
 }
 
@@ -40,20 +40,20 @@ fn only_an_operator_raises_the_format_and_only_once_every_member_can_follow() {
     pool.expire(4);
     assert!(require(&mut pool, 0, &[]).unwrap_err().message.contains("node 4"));
     assert!(require(&mut pool, 0, &[4]).is_err(), "it may have the last copy of something");
-    start(&mut pool, 4, 11).unwrap();
-    start(&mut pool, 2, 10).unwrap();
-    assert!(require(&mut pool, 0, &[]).unwrap_err().message.contains("node 2"));
+    start(&mut pool, 4, 12).unwrap();
     start(&mut pool, 2, 11).unwrap();
+    assert!(require(&mut pool, 0, &[]).unwrap_err().message.contains("node 2"));
+    start(&mut pool, 2, 12).unwrap();
     pool.expire(2);
     assert_eq!(require(&mut pool, 1, &[]).unwrap_err().kind, ErrorKind::PermissionDenied);
-    pool.must(Command::Upgrade(Upgrade::Use(Format(11))));
-    assert_eq!(formats(&mut pool), [10, 10]);
+    pool.must(Command::Upgrade(Upgrade::Use(Format(12))));
+    assert_eq!(formats(&mut pool), [11, 11]);
 
     require(&mut pool, 0, &[]).unwrap();
-    assert_eq!(formats(&mut pool), [10, 11]);
-    for format in [11, 10] {
+    assert_eq!(formats(&mut pool), [11, 12]);
+    for format in [12, 11] {
         pool.must(Command::Upgrade(Upgrade::Use(Format(format))));
-        assert_eq!(formats(&mut pool), [11, 11]);
+        assert_eq!(formats(&mut pool), [12, 12]);
     }
 }
 
@@ -63,7 +63,7 @@ fn a_node_that_joins_again_without_a_restart_keeps_its_release() {
     let (node, after) = (NodeId(0), pool.incarnation(0));
     let instance = pool.directory.membership().members[&node].instance;
     pool.must(Command::Rejoin { node, after, instance });
-    assert_eq!(pool.status().releases[&node].newest, Format(11));
+    assert_eq!(pool.status().releases[&node].newest, Format(12));
 }
 
 #[test]
@@ -78,18 +78,18 @@ fn a_drained_node_is_left_behind_only_by_name_and_then_shut_out() {
     require(&mut pool, 0, &[4]).unwrap();
     let before = pool.directory.membership().clone();
     for node in [0, 4, 5] {
-        assert!(start(&mut pool, node, 10).unwrap_err().message.contains("finalized"));
+        assert!(start(&mut pool, node, 11).unwrap_err().message.contains("finalized"));
     }
     assert_eq!(*pool.directory.membership(), before);
-    start(&mut pool, 4, 11).unwrap();
+    start(&mut pool, 4, 12).unwrap();
 }
 
 #[test]
 fn a_pool_has_its_founders_format_and_no_release_is_skipped() {
     let mut pool = Pool::default();
-    start(&mut pool, 0, 12).unwrap();
-    assert_eq!(formats(&mut pool), [12, 12]);
-    assert!(start(&mut pool, 1, 11).is_err());
+    start(&mut pool, 0, 13).unwrap();
+    assert_eq!(formats(&mut pool), [13, 13]);
+    assert!(start(&mut pool, 1, 12).is_err());
     start(&mut pool, 1, 13).unwrap();
     assert!(start(&mut pool, 2, 14).unwrap_err().message.contains("the release before"));
 }
