@@ -38,6 +38,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [joint-entries](joint-entries.md) | How does a step cost the directory by nodes, and a finished field take ten bytes a tile? |
 | [one-begin-for-a-node](one-begin-for-a-node.md) | How does a node begin all its ranks' reads and updates with one question? |
 | [mailboxes](mailboxes.md) | How does a program make a million lookups a second? Also why KN22 stays open. |
+| [whose-job-this-is](whose-job-this-is.md) | Which of a process's variables are its launcher's, and which record is its job's? |
 | [reading-a-step-back](reading-a-step-back.md) | Where do a read-back's seconds go, with real ranks? Also the last planted bugs, and the barrier. |
 | [lattices](lattices.md) | How do a barrier's locks and commits cost the leader little, and keep it busy? Also KN24, RCD4 and LED4. |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
@@ -753,6 +754,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REV9](bug-REV9-medium-error-kept-a-node-down.md) | A second drive's medium error kept its node from starting |
 | [RUN1](bug-RUN1-seed-in-a-step.md) | A seed that a step set did not count |
 | [RUN2](bug-RUN2-objects-taken-for-unchanged.md) | Changes to mapped files, futures and caches were not seen |
+| [EXT9](bug-EXT9-a-submitted-job-took-its-parents-size.md) | A job that a rank submitted took its parent's number of tasks |
+| [EXT11](bug-EXT11-every-task-took-the-submitters-rank.md) | Every task of a job that an MPI rank submitted took that rank's number |
+| [EXT3](bug-EXT3-a-reused-slurm-id.md) | A team job with a reused Slurm id was COMPLETED without running |
 | [RUN3](bug-RUN3-variables-not-looked-at.md) | Some variables were never looked at |
 | [RUN4](bug-RUN4-listings-and-attributes.md) | A listing or an attribute showed the job's own later changes |
 | [RUN5](bug-RUN5-drain-of-a-value-read-back.md) | A drain ended a job that read a value back over two loops |

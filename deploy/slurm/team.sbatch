@@ -29,8 +29,15 @@ else
     most_restarts=0
 fi
 
+# Each machine has one launcher, however many tasks the job that submitted this one had.
+unset SLURM_NTASKS SLURM_NPROCS
+saltpan job --check "$SLURM_JOB_ID" >/dev/null 2>&1
+before=$?
 srun --no-kill --kill-on-bad-exit=0 --wait=0 --ntasks-per-node=1 --whole \
     saltpan run --ranks "$ranks" -- "$@"
+status=$?
+# A record that had finished already says nothing of this run.
+[ $before != 0 ] || exit $status
 # srun fails if any machine has, so the pool is asked how the job ended.
 saltpan job --check "$SLURM_JOB_ID" >&2 && exit
 # This machine's node may be one that was lost, so the other machines ask too.

@@ -8,9 +8,10 @@ from pathlib import Path
 import pytest
 
 # `REQUEUES` is the true count where the variable is inherited, or `none` for no answer.
+# `SUBMITTED` tells the jobs that have one id apart.
 SCONTROL = """#!/bin/sh
 echo "JobId=1$4 Restarts=77 "
-echo "JobId=$4 JobName=test Restarts=${REQUEUES:-$SLURM_RESTART_COUNT} BatchFlag=1"
+echo "JobId=$4 JobName=test Restarts=${REQUEUES:-$SLURM_RESTART_COUNT} SubmitTime=$SUBMITTED"
 """
 
 

@@ -1,6 +1,7 @@
 """Teams under Slurm. Only tests/operations/test_slurm.py collects these."""
 
 import os
+import shlex
 import signal
 
 import pytest
@@ -121,3 +122,43 @@ def test_a_job_without_the_flag_is_not_requeued(slurm):
     assert slurm.show("job", job, "Requeue") == "0"
     (slurm.dir / "plain").touch()
     wait_until(lambda: slurm.show("job", job, "JobState") == "COMPLETED", "the job to finish")
+
+
+def ending(slurm, job):
+    open_states = "PENDING", "CONFIGURING", "RUNNING", "COMPLETING"
+    wait_until(lambda: slurm.show("job", job, "JobState") not in open_states, "the job to end")
+    return slurm.show("job", job, "JobState")
+
+
+# What `sbatch` passes on from rank 1 of 3, by what has started that.
+OF_A_RANK = {
+    "srun": "SLURM_STEP_ID=0,SLURM_STEP_NUM_TASKS=3,SLURM_NTASKS=1,SLURM_PROCID=1",
+    "open_mpi": "OMPI_COMM_WORLD_RANK=1,OMPI_COMM_WORLD_SIZE=3,PMIX_NAMESPACE=7",
+    "mpich": "PMI_RANK=1,PMI_SIZE=3,PMI_FD=6,PMI_JOBID=1.0",
+}
+
+
+@pytest.mark.parametrize("parent", OF_A_RANK)
+def test_a_job_that_a_rank_submits_has_its_own_teams(slurm, parent):
+    """EXT9 and EXT11."""
+    code = "print('is', team.rank, team.size, len(set(team.allgather(pool.node))))"
+    program = shlex.join(python(code))
+    (slurm.dir / "teams.sh").write_text(
+        f"#!/bin/sh -e\nsaltpan exec -- {program}\n"
+        f"srun --ntasks=2 --ntasks-per-node=1 saltpan exec -- {program}\n"
+        f"sh {cluster.DEPLOY}/team.sbatch 4 {program}\n"
+    )
+    options = "--parsable", "--nodes=2", "--output=%j.out", f"--export=ALL,{OF_A_RANK[parent]}"
+    job = slurm.run("sbatch", *options, "teams.sh").strip()
+    assert ending(slurm, job) == "COMPLETED"
+    said = sorted(it[3:] for it in slurm.output(job).splitlines() if it.startswith("is "))
+    assert said == ["0 1 1", "0 2 2", "0 4 2", "1 2 2", "1 4 2", "2 4 2", "3 4 2"]
+
+
+def test_a_second_team_that_is_refused_fails_its_script(slurm):
+    """EXT3."""
+    team = f"sh {cluster.DEPLOY}/team.sbatch 2 echo"
+    options = "--parsable", "--nodes=2", "--output=%j.out"
+    job = slurm.run("sbatch", *options, f"--wrap={team} first && {team} second").strip()
+    assert ending(slurm, job) == "FAILED"
+    assert slurm.output(job).count("first\n") == 2

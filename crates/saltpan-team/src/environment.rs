@@ -3,7 +3,6 @@
 //! `sbatch` passes all variables on to the job that it submits, so any of them may be another job's.
 
 use std::os::fd::BorrowedFd;
-use std::process::{Command, Stdio};
 use std::str::FromStr;
 
 use saltpan_client::launcher::{label, text};
@@ -11,6 +10,7 @@ use saltpan_proto::preload::{REPEATABLE_VARIABLE, allocation};
 use saltpan_proto::team::TeamSpec;
 
 use crate::fence::Fence;
+use crate::slurm::{Shown, Task};
 use saltpan_client::{Error, Reason, Result};
 
 /// The user sets it to `1`. A job's own processes have `in:ALLOCATION`, which a job that they submit ignores.
@@ -75,21 +75,11 @@ pub fn rank_variables(
 /// How often Slurm has requeued a job, and whether that is sure. Slurm sets its variable at a requeue
 /// and never clears it, so only a count of zero can be believed without asking.
 pub(crate) fn requeues(job: &str) -> Result<(u32, bool)> {
-    let ask = || {
-        let mut scontrol = Command::new("scontrol");
-        scontrol.args(["--oneliner", "show", "job", job]).stdin(Stdio::null());
-        restarts_shown(&String::from_utf8_lossy(&scontrol.output().ok()?.stdout), job)
-    };
+    let ask = || Shown::ask(job)?.requeues();
     Ok(match number("SLURM_RESTART_COUNT")?.unwrap_or(0) {
         0 => (0, true),
         said => ask().map_or((said, false), |count| (count, true)),
     })
-}
-
-/// For the id of an array's last task, `scontrol` shows all its tasks.
-fn restarts_shown(shown: &str, job: &str) -> Option<u32> {
-    let own = shown.lines().find(|line| line.starts_with(&format!("JobId={job} ")))?;
-    own.split(' ').find_map(|field| field.strip_prefix("Restarts="))?.parse().ok()
 }
 
 /// That of a process under `saltpan run`, whether or not it has joined the team.
@@ -204,15 +194,23 @@ impl Origin {
 }
 
 /// The rank and the size, and a key that all ranks share. MPI comes first, because `mpiexec` starts
-/// its daemons with `srun`, whose variables the ranks then inherit.
+/// its daemons with `srun`, whose variables the ranks then inherit. MPI's variables that Slurm's own task
+/// had already are those of a rank that has submitted this job or step.
 fn from_scheduler() -> Result<((u32, u32), String)> {
-    if text("OMPI_COMM_WORLD_RANK").is_some() {
-        // The second is random. Ranks on the machine of `mpiexec` are in no step of Slurm's.
-        let names = ["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"];
+    let task = Task::of_this_process();
+    let is_inherited = |names: &[&str]| task.as_ref().is_some_and(|it| it.has_given(names));
+    // The second is random. Ranks on the machine of `mpiexec` are in no step of Slurm's.
+    let names = ["PMIX_NAMESPACE", "OMPI_MCA_orte_precondition_transports"];
+    if text("OMPI_COMM_WORLD_RANK").is_some()
+        && !is_inherited(&["OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE", names[0], names[1]])
+    {
         let key = format!("ompi:{}", names.map(|name| text(name).unwrap_or_default()).join("."));
         return Ok((place("OMPI_COMM_WORLD_RANK", "OMPI_COMM_WORLD_SIZE")?, key));
     }
-    if text("PMI_RANK").is_some() {
+    // Two runs may give the same numbers, and `srun` gives its own tasks these. Both leave a socket open.
+    if text("PMI_RANK").is_some()
+        && (!is_inherited(&["PMI_RANK", "PMI_SIZE", "PMI_FD"]) || pmi_socket().is_some())
+    {
         let (rank, size) = place("PMI_RANK", "PMI_SIZE")?;
         let proxy = proxy_key(number("MPI_LOCALNRANKS") == Ok(Some(size)));
         let key = values(&["PMI_JOBID", "PMI_KVSNAME", "PBS_JOBID", "SALTPAN_JOB"]);
@@ -232,6 +230,7 @@ fn from_scheduler() -> Result<((u32, u32), String)> {
 pub fn slurm_step() -> Result<Option<((u32, u32), String)>> {
     if number("SLURM_STEP_ID")?
         .is_some_and(|step: i64| (0..FIRST_SPECIAL_STEP.into()).contains(&step))
+        && !Task::of_this_process().is_some_and(|it| it.is_script())
     {
         let has_own = text("SLURM_STEP_NUM_TASKS").is_some();
         let size = if has_own { "SLURM_STEP_NUM_TASKS" } else { "SLURM_NTASKS" };
@@ -247,12 +246,17 @@ fn values(names: &[&str]) -> String {
     Vec::from_iter(slurm.iter().chain(names).filter_map(|name| text(name))).join(".")
 }
 
+/// The socket to an MPI launcher that `PMI_FD` names, if it may be one that outlived `exec`.
+fn pmi_socket() -> Option<BorrowedFd<'static>> {
+    // SAFETY: it is only asked about, which fails if the number is not open.
+    let socket = unsafe { BorrowedFd::borrow_raw(number::<u16>("PMI_FD").ok()??.into()) };
+    let is_inherited = rustix::io::fcntl_getfd(socket).is_ok_and(|it| it.is_empty());
+    (is_inherited && rustix::net::sockopt::socket_type(socket).is_ok()).then_some(socket)
+}
+
 /// Names a run of MPICH, by the process that has started its ranks on this machine.
 fn proxy_key(has_all_ranks: bool) -> Option<String> {
-    let descriptor = number::<u16>("PMI_FD").ok()??;
-    // SAFETY: the call only reads an option, and fails if the number is not an open socket.
-    let socket = unsafe { BorrowedFd::borrow_raw(descriptor.into()) };
-    let pid = rustix::net::sockopt::socket_peercred(socket).ok()?.pid.as_raw_pid();
+    let pid = rustix::net::sockopt::socket_peercred(pmi_socket()?).ok()?.pid.as_raw_pid();
     if !has_all_ranks {
         // Every proxy of a run is given the address at which its `mpiexec` listens.
         let line = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;

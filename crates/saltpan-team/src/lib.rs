@@ -31,6 +31,7 @@ mod requeue;
 mod rights;
 mod rules;
 mod shared_outputs;
+mod slurm;
 mod step;
 mod step_log;
 mod steps;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 pub use super::fence::Fence;
+pub use super::slurm::Submission;
 use crate::checkpoint::{self, Checkpoint};
 use crate::step_log;
 use crate::undo::{self, UndoLogs};
@@ -43,6 +44,9 @@ pub struct Plan {
     pub launch: String,
     /// How often Slurm had requeued the job by then.
     pub requeues: u32,
+    /// The Slurm job that last ran it, if it is named by that job's id. Release 0.4 kept none.
+    #[serde(default)]
+    pub submission: Option<Submission>,
     /// How often the ranks have been started.
     pub attempt: u32,
     /// The node of each rank.
@@ -69,6 +73,14 @@ impl Plan {
     pub fn team(&self) -> TeamSpec {
         let key = format!("{}#{}", self.launch, self.attempt);
         TeamSpec { key, size: self.ranks, join_timeout_ms: None }
+    }
+
+    /// Whether it is not the Slurm job's that has its id now, but an earlier one's.
+    pub fn is_of_other_job(&self, own: &Submission) -> bool {
+        match &self.submission {
+            Some(then) => own.is_other_than(then),
+            None => own.is_first() && self.phase == Phase::Finished,
+        }
     }
 
     /// Adds to the latest restarts.
@@ -212,6 +224,18 @@ impl Record {
         let ArraySpec { name, attrs, .. } = self.array.spec.clone();
         let edit = Edit::SetAttrs { name, attrs: json(plan), replacing: Some(attrs) };
         exempt(|| pool.change(edit.into()))
+    }
+
+    /// Frees its name for another job, and gives the one that it has now. Fails if the plan is no longer
+    /// the one that was read.
+    pub fn put_away(&self, pool: &Pool) -> Result<String> {
+        let ArraySpec { name, attrs, .. } = self.array.spec.clone();
+        let away = format!("earlier-{:x}-{}", self.array.id.0, self.name());
+        let to = format!("{JOBS_PREFIX}{}/{away}", own_uid());
+        let same =
+            Edit::SetAttrs { name: name.clone(), attrs: attrs.clone(), replacing: Some(attrs) };
+        let rename = Edit::Rename { names: vec![(name, to)], replace: false, inherit: false };
+        exempt(|| pool.change(Revision::of([same, rename]).into())).map(|()| away)
     }
 
     /// The fence for the plan's attempt. `None` if the plan has changed since it was read.

@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStringExt;
 
 use saltpan_proto::team::Break;
 
-use crate::record::{Fence, Phase, Plan, Record, digest, folder_digest, own_uid};
+use crate::record::{Fence, Phase, Plan, Record, Submission, digest, folder_digest, own_uid};
 use crate::{environment, file_log};
 use saltpan_client::{Error, ErrorKind, Pool, Reason, Result};
 
@@ -40,6 +40,7 @@ impl<'a> Run<'a> {
             label: (!label.is_empty()).then(|| digest([label.into()])),
             ranks,
             requeues,
+            submission: Submission::of_own_job(job),
             is_restartable: environment::may_restart(),
             phase: Phase::Running,
             ..Plan::default()
@@ -66,6 +67,7 @@ impl<'a> Run<'a> {
 
     /// Takes over this run's record, or makes one.
     pub fn claim(&self) -> Result<Fence> {
+        self.put_others_away()?;
         loop {
             let records = if self.plan.requeues > 0 { self.records()? } else { Vec::new() };
             let claimed = match self.unfinished(&records) {
@@ -84,8 +86,32 @@ impl<'a> Run<'a> {
         }
     }
 
+    /// This job's records, and those of the other jobs that have had its id.
+    fn records_of_id(&self) -> Result<(Vec<Record>, Vec<Record>)> {
+        let own = self.plan.submission.as_ref();
+        let all = Record::list(self.pool, own_uid(), &format!("{}.", self.job))?;
+        Ok(all.into_iter().partition(|it| !own.is_some_and(|own| it.plan.is_of_other_job(own))))
+    }
+
     fn records(&self) -> Result<Vec<Record>> {
-        Record::list(self.pool, own_uid(), &format!("{}.", self.job))
+        Ok(self.records_of_id()?.0)
+    }
+
+    /// Once this job has been requeued, they would pass for its own. Another cluster's never do, and
+    /// may be running.
+    fn put_others_away(&self) -> Result<()> {
+        let Some(own) = &self.plan.submission else { return Ok(()) };
+        let is_here =
+            |it: &Record| it.plan.submission.as_ref().is_some_and(|it| own.is_on_cluster_of(it));
+        for record in self.records_of_id()?.1.into_iter().filter(is_here) {
+            match record.put_away(self.pool) {
+                // A run beside this one was first.
+                Err(Error { kind: ErrorKind::NotFound, .. }) => {}
+                Err(Error { reason: Some(Reason::Conflict(_)), .. }) => {}
+                moved => drop(moved?),
+            }
+        }
+        Ok(())
     }
 
     fn is_of_same_command(&self, record: &Record) -> bool {

@@ -4,7 +4,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, bail, ensure};
 use saltpan_client::Pool;
-use saltpan_team::record::{Phase, Plan, Record, Restart};
+use saltpan_team::record::{Phase, Plan, Record, Restart, Submission};
 use serde::Serialize;
 
 use crate::exit::JobFailed;
@@ -39,6 +39,9 @@ pub struct Steps {
     state: Phase,
     restarts: u32,
     latest_restarts: Vec<Restart>,
+    /// It is an earlier job's, whose id the Slurm job that asks has now.
+    #[serde(skip)]
+    is_of_other_job: bool,
 }
 
 impl Steps {
@@ -46,12 +49,16 @@ impl Steps {
     pub fn of(pool: &Pool, uid: u32, name: &str) -> Result<Option<Self>> {
         let Some(record) = Record::read_of(pool, uid, name)? else { return Ok(None) };
         let steps = record.progress(pool)?.total_steps;
+        // A job that `--name` has named so, or that release 0.4 ran, may be this one's.
+        let own = record.plan.submission.as_ref().and_then(|_| Submission::of_own_job(name));
+        let is_of_other_job = own.is_some_and(|it| record.plan.is_of_other_job(&it));
         let Plan { ranks, phase: state, attempt, restarts: latest_restarts, .. } = record.plan;
-        Ok(Some(Self { ranks, steps, state, restarts: attempt.saturating_sub(1), latest_restarts }))
+        let restarts = attempt.saturating_sub(1);
+        Ok(Some(Self { ranks, steps, state, restarts, latest_restarts, is_of_other_job }))
     }
 
     pub fn check(steps: Option<&Self>) -> Result<()> {
-        match steps.map(|it| it.state.clone()) {
+        match steps.filter(|it| !it.is_of_other_job).map(|it| it.state.clone()) {
             Some(Phase::Finished) => Ok(()),
             Some(Phase::Stopped { status, why }) => bail!(JobFailed { status, message: why }),
             Some(_) => bail!("the job has not finished; if it is not running, run it again"),

@@ -41,35 +41,53 @@ pub fn admit(launch: &Launch) -> Result<Plan> {
 fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
     let name = &launch.name;
     let (command, ranks) = (digest(launch.args.command.clone()), launch.args.ranks);
-    let is_restartable = launch.args.restartable;
+    let (is_restartable, submission) = (launch.args.restartable, launch.submission.as_ref());
+    let is_of_other_job = |plan: &Plan| {
+        let is_of_own_launch = plan.launch == launch.id && plan.submission.is_none();
+        !is_of_own_launch && submission.is_some_and(|it| plan.is_of_other_job(it))
+    };
     loop {
         let changed = match Record::read(pool, name)? {
             None => {
                 let (command, launch) = (command.clone(), launch.id.clone());
-                let folder = Some(folder_digest());
-                Record::create(
-                    pool,
-                    name,
-                    &Plan { command, folder, ranks, launch, is_restartable, ..Plan::default() },
-                )
+                let plan = Plan { command, ranks, launch, is_restartable, ..Plan::default() };
+                let (folder, submission) = (Some(folder_digest()), submission.cloned());
+                Record::create(pool, name, &Plan { folder, submission, ..plan })
+            }
+            Some(record) if is_of_other_job(&record.plan) => {
+                let plan = &record.plan;
+                ensure!(
+                    !matches!(plan.phase, Phase::Starting | Phase::Running)
+                        || !is_running(pool, plan)?,
+                    "another Slurm job with the id {name} is running; choose a --name"
+                );
+                record.put_away(pool).map(|away| {
+                    eprintln!("saltpan: an earlier job had the id {name}; its name is now {away}");
+                })
             }
             Some(record) => {
                 let mut plan = record.plan.clone();
                 let advice = format!("choose another --name, or `saltpan rm {}`", record.path());
                 ensure!(plan.command == command, "job {name} had another command; {advice}");
                 ensure!(plan.ranks == ranks, "job {name} had {} ranks; {advice}", plan.ranks);
+                let both = submission.zip(plan.submission.as_ref());
+                let is_requeued = submission.is_some_and(|it| !it.is_first())
+                    && both.is_none_or(|(now, then)| now.is_requeue_of(then));
                 match plan.phase {
                     _ if plan.launch == launch.id => return Ok(plan),
                     _ if plan.folder.as_ref().is_some_and(|it| *it != folder_digest()) => {
                         bail!("job {name} was started in another folder; run it there, {advice}")
                     }
+                    // Its script was cut short afterwards. Nothing is left to run.
+                    Phase::Finished if is_requeued => {}
                     Phase::Finished => bail!("job {name} has finished; {advice}"),
                     Phase::Starting | Phase::Running if is_running(pool, &plan)? => {
                         bail!("job {name} is running; stop it first, or choose another --name")
                     }
                     _ => {}
                 }
-                if plan.attempt > 0 {
+                let has_finished = plan.phase == Phase::Finished;
+                if plan.attempt > 0 && !has_finished {
                     ensure!(
                         plan.is_restartable,
                         "job {name} was started without --restartable, so it is not run again; {advice}"
@@ -84,7 +102,9 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
                     let steps = record.progress(pool)?.total_steps;
                     plan.note_restart(now_s(), steps, "it was run again".into());
                 }
-                let (launch, phase) = (launch.id.clone(), Phase::Starting);
+                let phase = if has_finished { Phase::Finished } else { Phase::Starting };
+                let launch = launch.id.clone();
+                plan.submission = submission.cloned().or(plan.submission);
                 let plan = Plan { launch, phase, is_restartable, fruitless_restarts: 0, ..plan };
                 record.replace(pool, &plan)
             }
@@ -92,7 +112,7 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
         match changed {
             // Another launcher was first.
             Err(
-                Error { kind: ErrorKind::AlreadyExists, .. }
+                Error { kind: ErrorKind::AlreadyExists | ErrorKind::NotFound, .. }
                 | Error { reason: Some(Reason::Conflict(_)), .. },
             ) => {}
             Err(Error { kind: ErrorKind::OutcomeUnknown(_), .. }) => {}

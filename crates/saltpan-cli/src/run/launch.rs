@@ -11,6 +11,7 @@ use saltpan_proto::NodeId;
 use saltpan_proto::preload::{
     FILE_LOG_VARIABLE, MPI_RANK_VARIABLES, MPI_WORLD_VARIABLE, allocation,
 };
+use saltpan_team::record::Submission;
 
 use super::RunArgs;
 use super::ranks::FILES_LIMIT;
@@ -39,6 +40,8 @@ pub struct Launch {
     pub name: String,
     /// The same for all launchers that one `srun` has started.
     pub id: String,
+    /// The Slurm job whose id is the name, unless the user has given one.
+    pub submission: Option<Submission>,
     pub args: RunArgs,
     pub sites: Vec<Site>,
     /// How many nodes all the launchers have.
@@ -95,6 +98,7 @@ impl Launch {
         };
         Ok(Self {
             id: format!("{name}/{id}"),
+            submission: args.name.is_none().then(|| Submission::of_own_job(&name)).flatten(),
             name,
             args,
             sites,
