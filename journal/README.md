@@ -20,6 +20,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [one-rule-for-the-mount](one-rule-for-the-mount.md) | How does no reader of a mounted file carry on after a failed read? |
 | [rights-follow-ids](rights-follow-ids.md) | Who may read a deleted array, and how does the pool know a view's holder? |
 | [forced-recovery](forced-recovery.md) | What may an operator's word vouch for, when voters are lost? |
+| [last-copies](last-copies.md) | When may a file be replaced or deleted, if the pool may rest on it? |
 | [clones-and-copies](clones-and-copies.md) | How is a node kept from its clone, and a pool from its copy? |
 
 ## Transactions and the directory
@@ -774,6 +775,15 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [AVT6](bug-AVT6-no-note-of-a-kept-store.md) | For a day after a rebuild, nothing named the store that it lacked |
 | [AVT7](bug-AVT7-strided-holes-are-slow.md) | An array with every other column written is slow to archive and to keep (open) |
 | [AVT9](bug-AVT9-advice-to-stage-a-whole-project.md) | A refused overwrite advised copying a whole project to flash |
+| [GRD1](bug-GRD1-a-suggested-rm-deletes-another-dataset.md) | The command that an import suggested deleted another dataset |
+| [TIR6](bug-TIR6-an-unmounted-file-system-called-lost.md) | Files on a file system that was away inside an archive were called lost |
+| [K103](bug-K103-archive-under-an-empty-mount-point.md) | `saltpan up --archive` took an empty mount point for the archive |
+| [K102](bug-K102-a-copy-deletes-the-originals-store.md) | A copy of stand-ins deleted the store that was its original's only copy |
+| [K110](bug-K110-snapshots-rest-on-files-that-may-go.md) | `stage --keep` and `archive` said nothing of snapshots and clones that needed the files |
+| [TIR14](bug-TIR14-keep-without-a-last-look.md) | `stage --keep` succeeded although bytes rested on files again |
+| [SIB6](bug-SIB6-export-over-a-linked-store.md) | An export replaced a Zarr store that was hard-linked to one in place |
+| [TIR8](bug-TIR8-export-through-a-hard-link.md) | An export replaced another hard link of a file in place |
+| [K106](bug-K106-export-through-another-mount.md) | An export replaced a file in place through another mount |
 | [FEA7](bug-FEA7-the-server-followed-a-stranger.md) | The server followed a stranger who took its dataset's name |
 | [FEA4](bug-FEA4-an-export-lent-a-private-array.md) | A colleague's attribute brought a private array into an export |
 | [SVT6](bug-SVT6-a-staged-part-was-taken-for-saved.md) | A staged part was taken for a saved batch |

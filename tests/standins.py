@@ -1,6 +1,7 @@
 """A stand-in pool of real processes, driven through the `saltpan` command as a user would."""
 
 import contextlib
+import itertools
 import json
 import os
 import random
@@ -152,6 +153,15 @@ class StandIns:
         self.command("up", *args)
         self._pids |= {node["id"]: node["pid"] for node in self.status()["nodes"] if node["pid"]}
 
+    def mark_archives(self, *options: object) -> None:
+        """Make the pool's folder in each archive that these options of `up` name."""
+        for flag, value in itertools.pairwise(map(str, options)):
+            root = value.partition("=file://")[2] if flag == "--archive" else ""
+            # An archive that is away, or cannot be written, stays unmarked.
+            with contextlib.suppress(OSError):
+                if root:
+                    Path(root, f".saltpan-{self.connect().id}").mkdir(0o700)
+
     def status(self) -> dict[str, Any]:
         """What `saltpan status --json` prints."""
         return json.loads(self.command("status", "--json", check=False).stdout)
@@ -289,6 +299,7 @@ def running(nodes: int, *options: object, memory: str = "256MiB") -> Iterator[St
         stand_ins = StandIns(Path(parent, "pool"))
         try:
             stand_ins.up("--nodes", nodes, "--memory", memory, *options)
+            stand_ins.mark_archives(*options)
             yield stand_ins
         finally:
             stand_ins._stop()

@@ -44,7 +44,8 @@ A full cache keeps what it has, so a sweep of more than fits fetches only the re
 
 `--keep` writes the values back in commits of up to 128 MiB, so it needs write permission and
 quota, and can be interrupted and repeated. If files have changed or are gone, it keeps what it
-can, and then fails with their names. Earlier snapshots and clones still rest on the files.
+can, and then fails with their names. It is refused while snapshots, clones or other arrays need
+the same files, unless you give `--leave-others`.
 """,
     "archive": """
 One store takes up to 16,384 arrays and 256 TiB. Its chunks have up to 4 MiB, in Blosc with LZ4.

@@ -5,11 +5,11 @@ name. It therefore succeeds only if no deleted array that could be one is still 
 """
 
 import os
-import shlex
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from saltpan import _access, _native
+from saltpan._advice import command
 from saltpan._client import Client
 from saltpan.errors import Error, NotFound
 
@@ -43,17 +43,14 @@ def check_nothing_left(pool: Client, names: Sequence[str]) -> None:
         is_ours = is_operator or each.owner == os.geteuid()
         who = "run" if is_ours else f"ask uid {each.owner} or an operator to run"
         by_purger.setdefault(who, set()).add(each.name)
-    advice = (f"{who} `{_command(theirs)}`" for who, theirs in by_purger.items())
+    advice = (
+        f"{who} {command('saltpan purge', *sorted(theirs))}" for who, theirs in by_purger.items()
+    )
     raise _incomplete(
         f"{done}, but other users can still read deleted arrays that may be earlier forms: "
         f"{', '.join(places)} ({len(left)} in all). To remove them, {', and '.join(advice)}. "
         "To leave them, give `--leave-others`"
     )
-
-
-def _command(names: set[str]) -> str:
-    dashes = ["--"] * any(name.startswith("-") for name in names)
-    return shlex.join(["saltpan", "purge", *dashes, *sorted(names)])
 
 
 def _incomplete(message: str) -> Error:

@@ -16,6 +16,7 @@ from typing import Any
 from numpy.typing import NDArray
 
 from saltpan import _access, _dataset, _encoding, _locks, _native
+from saltpan._advice import command
 from saltpan._dataset import Dataset, Variable, lineage, reopen
 from saltpan._hidden import RESUMABLE_PREFIX as RESUMABLE_PREFIX
 from saltpan._indexing import slabs
@@ -332,7 +333,7 @@ def check_free(pool: Pool, name: str) -> _native.GroupInfo | None:
                 return group
     if taken := [*(it.name for it in found.arrays), *(it.name for it in found.groups)]:
         raise AlreadyExists(
-            f"{taken[0]!r} exists; pick another name, or run `saltpan rm -r {name}`"
+            f"{taken[0]!r} exists; pick another name, or run {command('saltpan rm -r', name)}"
         )
     check_may_publish(pool, name)
     return None

@@ -156,6 +156,12 @@ def _parser() -> argparse.ArgumentParser:
     )
     cold.add_argument("name", metavar="NAME", help="an array, or the arrays under this name")
     cold.add_argument("--to", metavar="ARCHIVE", required=True, help="as the operator has named it")
+    for each in (fetch, cold):
+        each.add_argument(
+            "--leave-others",
+            action="store_true",
+            help="go on although snapshots, clones or other arrays need the same files",
+        )
     save = commands.add_parser("export", description="Write the arrays under NAME, at one version.")
     save.add_argument("name", metavar="NAME", help="the array NAME/variable becomes a variable")
     save.add_argument(
@@ -428,7 +434,14 @@ def _import(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 def _stage(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
-    found = transfer.stage(pool, args.name, keep=args.keep, jobs=args.jobs, progress=args.progress)
+    found = transfer.stage(
+        pool,
+        args.name,
+        keep=args.keep,
+        leave_others=args.leave_others,
+        jobs=args.jobs,
+        progress=args.progress,
+    )
     if left := found.external_bytes - found.staged_bytes:
         problem = f"the flash has no room for {format_bytes(left)}, which reads will fetch again"
         warnings.warn(problem, stacklevel=1)
@@ -438,7 +451,14 @@ def _stage(pool: saltpan.Pool, args: argparse.Namespace) -> str:
 def _archive(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     from saltpan import transfer
 
-    done = transfer.archive(pool, args.name, to=args.to, jobs=args.jobs, progress=args.progress)
+    done = transfer.archive(
+        pool,
+        args.name,
+        to=args.to,
+        leave_others=args.leave_others,
+        jobs=args.jobs,
+        progress=args.progress,
+    )
     if done.left_bytes:
         problem = f"{format_bytes(done.left_bytes)} were written meanwhile, and stay on flash"
         warnings.warn(problem, stacklevel=1)

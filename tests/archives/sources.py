@@ -5,6 +5,7 @@ from typing import Any
 
 import netCDF4
 import numpy as np
+import xarray as xr
 
 import saltpan
 
@@ -41,3 +42,14 @@ def write_steps(folder: Path, values: np.ndarray, steps: int, **options: Any) ->
 def assert_in_place(array: saltpan.Array, values: np.ndarray) -> None:
     assert array.external_bytes == array.nbytes
     np.testing.assert_array_equal(array[...], values)
+
+
+def run_of(steps: int, first: int = 0) -> xr.Dataset:
+    """Some steps of `temp`, with `depth`, which has none."""
+    temp, time = field(shape=(9, 37, 53))[first:steps], np.arange(first, steps)
+    return xr.Dataset({"temp": (DIMS, temp), "depth": (DIMS[1:], field(1)[0])}, {"time": time})
+
+
+def write(run: xr.Dataset, path: Path) -> Path:
+    run.to_zarr(path) if path.suffix == ".zarr" else run.to_netcdf(path, unlimited_dims=["time"])
+    return path

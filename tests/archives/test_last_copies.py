@@ -17,7 +17,7 @@ import xarray as xr
 import zarr
 
 import saltpan
-from archives.sources import DIMS, assert_in_place, field
+from archives.sources import DIMS, assert_in_place, field, run_of, write
 from saltpan.transfer import archive, export_dataset, import_files, stage
 from saltpan.transfer.archiving import _metadata
 from saltpan.transfer.export import _sources
@@ -27,16 +27,6 @@ from support import as_user
 
 APPEND = {"along": "time", "append": True, "in_place": True, "overlap": "last"}
 pytestmark = pytest.mark.filterwarnings("ignore:.*repeated step", "ignore:Consolidated metadata")
-
-
-def run_of(steps, first=0):
-    temp, time = field(shape=(9, 37, 53))[first:steps], np.arange(first, steps)
-    return xr.Dataset({"temp": (DIMS, temp), "depth": (DIMS[1:], field(1)[0])}, {"time": time})
-
-
-def write(run, path):
-    run.to_zarr(path) if path.suffix == ".zarr" else run.to_netcdf(path, unlimited_dims=["time"])
-    return path
 
 
 @pytest.fixture
@@ -259,7 +249,7 @@ def test_ark12_an_export_replaces_nothing_that_the_pool_rests_on(pool, folder, m
         kept, message = pool.open("copy/temp"), "'copy/.*' is read in place"
     elif keeper == "snapshot":
         kept, message = pool.create_snapshot("s", "d")["d/temp"], "a snapshot or a reader keeps"
-        stage(pool, "d", keep=True)
+        stage(pool, "d", keep=True, leave_others=True)
         monkeypatch.setattr(_sources, "_COLLECTED_WITHIN_S", 0.5, raising=False)
     elif keeper == "store":
         path = Path(archive(pool, "d", to="files").url)

@@ -42,7 +42,7 @@ def test_a_clone_rests_on_the_same_files_whatever_becomes_of_its_source(pool, fo
     _, values, _ = imported(pool, folder, 4)
     pool.clone("d", "copy")
     assert not [*housekeeping.diff(pool, "d", "copy")]
-    stage(pool, "d", keep=True)
+    stage(pool, "d", keep=True, leave_others=True)
     pool.delete("d", recursive=True)
     assert_in_place(pool.open("copy/temp"), values)
 
@@ -80,7 +80,7 @@ def test_a_quota_counts_only_what_is_written_over_the_files(stand_ins, folder, s
             pool.create_snapshot("s", "d")
             array[2:, :, 0] = 2
             overwrite = lambda: array.__setitem__(slice(4, 8), 1)
-            for more in (overwrite, lambda: stage(pool, "d", keep=True)):
+            for more in (overwrite, lambda: stage(pool, "d", keep=True, leave_others=True)):
                 try:
                     more()
                 except saltpan.NoSpace:

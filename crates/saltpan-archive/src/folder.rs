@@ -10,7 +10,9 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Advice, AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, StatxTimestamp};
+use rustix::fs::{
+    Advice, AtFlags, FileType, Mode, OFlags, Statx, StatxAttributes, StatxFlags, StatxTimestamp,
+};
 use rustix::io::Errno;
 use saltpan_proto::external::{Fingerprint, SourceFault, SourceFile};
 use saltpan_proto::mounts::{MOUNT_TABLE, Mounts};
@@ -85,22 +87,26 @@ impl Folder {
     pub fn admit(&self, user: &User, mut files: Vec<SourceFile>) -> Result<Vec<SourceFile>> {
         let Ok(real) = fs::canonicalize(&self.root) else { return Ok(files) };
         // Thousands of a Zarr array's files are in one folder.
-        let (mut root, mut last) = (None, None::<(String, OwnedFd)>);
+        let (mut root, mut last) = (None, None::<(String, OwnedFd, u64)>);
         for file in files.iter_mut().filter(|file| file.archive.is_empty()) {
             let inside = Path::new(&file.path).strip_prefix(&real).ok().and_then(Path::to_str);
             let Some(inside) = inside.map(String::from) else { continue };
             let (parent, name) = inside.rsplit_once('/').unwrap_or(("", &inside));
             let mut check = || {
-                let (root, inode) = match &root {
+                let root = match &root {
                     Some(known) => known,
                     None => root.insert(open_for(user, &real)?),
                 };
-                let folder = match last.take_if(|(path, _)| path == parent) {
-                    Some((_, folder)) => folder,
-                    None => descend(root, parent, Some(user))?,
+                let (_, folder, mark) = match last.take_if(|(path, ..)| path == parent) {
+                    Some(known) => last.insert(known),
+                    None => {
+                        let folder = descend(root, parent, Some(user))?;
+                        let mark = mount_marks(root, parent)?.pop().unwrap_or_default();
+                        last.insert((parent.into(), folder, mark))
+                    }
                 };
-                open_file(&last.insert((parent.into(), folder)).1, name, file, Some(user))?;
-                Ok(*inode)
+                open_file(folder, name, file, Some(user))?;
+                Ok(*mark)
             };
             file.archive_inode = check().map_err(|why| self.not_admitted(user, &file.path, why))?;
             (file.archive, file.path) = (self.name.clone(), inside);
@@ -134,21 +140,23 @@ impl Folder {
         };
         let root = rustix::fs::open(&self.root, FOLDER, Mode::empty());
         let root = root.map_err(|it| unavailable(&format!("its folder cannot be opened: {it}")))?;
-        let is_same_root = || stat(&root, "").is_ok_and(|it| it.stx_ino == file.archive_inode);
+        let parent = file.path.rsplit_once('/').map_or("", |it| it.0);
+        let is_mounted =
+            || mount_marks(&root, parent).is_ok_and(|it| it.contains(&file.archive_inode));
         let is_archived = matches!(file.fingerprint, Fingerprint::Checksum { .. });
         read_under(&root, file, bytes).map_err(|why| match why {
             Refusal::Changed if is_archived => SourceFault::altered(&path),
-            Refusal::System(Errno::NOENT) if is_archived && is_same_root() => SourceFault::Lost(
+            Refusal::System(Errno::NOENT) if is_archived && is_mounted() => SourceFault::Lost(
                 format!("{path:?}, which the pool archived, is gone; restore it from a backup of the archive"),
             ),
             Refusal::Changed | Refusal::Denied => SourceFault::Changed(format!(
                 "{path:?} has changed since it was imported in place; import it again"
             )),
-            Refusal::System(Errno::NOENT) if is_same_root() => {
+            Refusal::System(Errno::NOENT) if is_mounted() => {
                 SourceFault::Lost(format!("{path:?}, which was imported in place, is gone"))
             }
             Refusal::System(Errno::NOENT) => {
-                unavailable(&"another folder is in the archive's place; is it mounted?")
+                unavailable(&"another folder is in the place of the archive, or of a mount in it; is it mounted?")
             }
             Refusal::System(errno) => unavailable(&errno),
         })
@@ -169,13 +177,33 @@ fn read_under(root: &OwnedFd, file: &SourceFile, bytes: Range<u64>) -> Result<Ve
     Ok(stored)
 }
 
-/// A folder whose path has no link, if `user` may search it and all above it, and its inode.
-fn open_for(user: &User, real: &Path) -> Result<(OwnedFd, u64), Refusal> {
+/// A folder whose path has no link, if `user` may search it and all above it.
+fn open_for(user: &User, real: &Path) -> Result<OwnedFd, Refusal> {
     let top = rustix::fs::open("/", FOLDER, Mode::empty())?;
     let path = real.to_str().ok_or(Errno::ILSEQ)?.trim_start_matches('/');
-    let folder = descend(&top, path, Some(user))?;
-    let inode = stat(&folder, "")?.stx_ino;
-    Ok((folder, inode))
+    descend(&top, path, Some(user))
+}
+
+/// A mark for the archive's folder, and for each mount on the way from there to `path`, as far as that
+/// exists. It is the folder's inode with its depth added, since the roots of file systems share one inode.
+fn mount_marks(root: &OwnedFd, path: &str) -> Result<Vec<u64>, Refusal> {
+    let device = |it: &Statx| (it.stx_dev_major, it.stx_dev_minor);
+    let (mut folder, mut above) = (descend(root, "", None)?, stat(root, "")?);
+    let mut marks = vec![above.stx_ino];
+    for (depth, name) in (1u64..).zip(path.split('/').filter(|_| !path.is_empty())) {
+        folder = match descend(&folder, name, None) {
+            Err(Refusal::System(Errno::NOENT)) => break,
+            next => next?,
+        };
+        let found = stat(&folder, "")?;
+        if found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)
+            || device(&found) != device(&above)
+        {
+            marks.push(found.stx_ino.wrapping_add(depth << 52));
+        }
+        above = found;
+    }
+    Ok(marks)
 }
 
 /// The folder at `path` under another. A `user` must be allowed to search each on the way.

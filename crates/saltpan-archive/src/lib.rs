@@ -34,7 +34,7 @@ use tokio::time::timeout;
 
 use self::bucket::Bucket;
 use self::folder::Folder;
-pub use self::stores::initialise;
+pub use self::stores::check_takes_stores;
 
 /// How many threads may wait for one archive. One that hangs holds no more than these.
 const CALLS_AT_ONCE: usize = 32;

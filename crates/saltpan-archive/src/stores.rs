@@ -3,8 +3,8 @@
 //! They lie in one private folder at the archive's top. Users may be able to write beside it, so it is
 //! used only if it is the node's own and closed to all others, and no link is followed.
 //!
-//! Only an operator makes that folder, and never a node. So it also tells the archive from an empty mount
-//! point, under which stores would be hidden once the archive is back.
+//! Only an operator makes that folder, and never a node or `saltpan up`. So it also tells the archive
+//! from an empty mount point, under which stores would be hidden once the archive is back.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
@@ -13,16 +13,14 @@ use std::path::Path;
 
 use rustix::fs::{Advice, AtFlags, Dir, Mode, OFlags};
 use rustix::io::Errno;
-use saltpan_proto::PoolId;
 use saltpan_proto::external::private_folder;
+use saltpan_proto::{PoolId, shell};
 
 const FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 
-/// Lets a pool whose nodes run as the caller archive to the folder `root`. It is for an operator's command.
-pub fn initialise(root: &Path, pool: PoolId) -> io::Result<()> {
-    let (top, name) = (rustix::fs::open(root, FOLDER, Mode::empty())?, private_folder(pool));
-    make_folder(&top, &name)?;
-    descend(root, &name, true).map(drop)
+/// Fails unless the folder `root` has the private folder of a pool whose nodes run as the caller.
+pub fn check_takes_stores(root: &Path, pool: PoolId) -> io::Result<()> {
+    descend(root, &private_folder(pool), false).map(drop)
 }
 
 /// Writes a new file, and syncs it and every folder above it.
@@ -109,7 +107,7 @@ fn not_initialised(root: &Path, private: &str) -> io::Error {
     io::Error::other(format!(
         "the archive has no folder for this pool's stores; is it mounted? If so, and it is new, the \
          user who runs the nodes must run `mkdir -m 700 {}` once",
-        root.join(private).display()
+        shell::quoted(root.join(private).display())
     ))
 }
 

@@ -14,6 +14,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use saltpan_client::Pool;
 use saltpan_files::{FILESYSTEM_NAME, Mount, Watch, fail_requests};
+use saltpan_proto::shell;
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook::iterator::{Signals, SignalsInfo};
@@ -55,8 +56,9 @@ pub fn mount(target: &Target, args: &MountArgs) -> Result<()> {
     }
     ensure!(
         !is_mounted(&dir)?,
-        "{0} is mounted already; `saltpan unmount {0}` ends that",
-        dir.display()
+        "{} is mounted already; `saltpan unmount {}` ends that",
+        dir.display(),
+        shell::operand(dir.display())
     );
     std::fs::create_dir_all(&dir)
         .with_context(|| format!("cannot make the folder {}", dir.display()))?;
@@ -90,7 +92,11 @@ fn serve(target: &Target, dir: &Path) -> Result<()> {
         Some(_) => "",
         None => " Before Linux 6.9, its .nc files open only with `saltpan mount DIR -- COMMAND`.",
     };
-    println!("The pool is mounted on {0}. `saltpan unmount {0}` ends that.{limit}", dir.display());
+    println!(
+        "The pool is mounted on {}. `saltpan unmount {}` ends that.{limit}",
+        dir.display(),
+        shell::operand(dir.display())
+    );
     let dir = dir.to_owned();
     std::thread::spawn(move || {
         signals.forever().next();

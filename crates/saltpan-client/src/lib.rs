@@ -30,6 +30,7 @@ mod copy;
 mod cut_off;
 mod dask;
 mod deferral;
+mod dependents;
 mod descriptor;
 mod fd_table;
 mod forecast;

@@ -3,9 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use saltpan_proto::external::{Dependent, MAX_PATHS_OF_CALL};
 use saltpan_proto::local::{Call, MAX_ACCESSES, Reply};
-use saltpan_proto::mounts::{MOUNT_TABLE, Mounts};
 use saltpan_proto::{Access, ArrayListing, Doubt, STAGING_PREFIX, SnapshotSummary, TreePage};
 
 use crate::wire::unpack;
@@ -158,27 +156,6 @@ impl Pool {
         bytes: std::ops::Range<u64>,
     ) -> Result<bool> {
         unpack!(self.call(Call::Shared { arrays, bytes })?, Reply::Shared(it) => it)
-    }
-
-    /// One of all the arrays, clones, snapshots and readers in the pool that rest on these files or folders.
-    /// Each path is an URL, or is absolute and has no link.
-    #[doc(hidden)]
-    pub fn find_dependent(&self, paths: &[String]) -> Result<Option<Dependent>> {
-        let mounts = Mounts::parse(&std::fs::read(MOUNT_TABLE).unwrap_or_default());
-        let origins = paths.iter().flat_map(|it| mounts.origins_of(it));
-        let paths = Vec::from_iter(paths.iter().cloned().chain(origins));
-        for paths in paths.chunks(MAX_PATHS_OF_CALL) {
-            let mut after = None;
-            loop {
-                let reply = self.call(Call::FindDependent { paths: paths.into(), after })?;
-                match unpack!(reply, Reply::Dependent { found, last } => (found, last))? {
-                    (Some(found), _) => return Ok(Some(found)),
-                    (None, None) => break,
-                    (None, last) => after = last,
-                }
-            }
-        }
-        Ok(None)
     }
 
     /// The named snapshots.

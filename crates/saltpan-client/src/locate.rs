@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use saltpan_proto::local::SYSTEM_SOCKET;
+use saltpan_proto::shell;
 
 use crate::trust::variable;
 use crate::{Error, NodeId, Result};
@@ -33,8 +34,9 @@ pub(crate) fn in_pool(dir: &Path, node: Option<NodeId>) -> Result<Vec<PathBuf>> 
     let mut nodes: Vec<u32> = entries.filter_map(|e| number(e.file_name().to_str()?)).collect();
     if nodes.is_empty() {
         return Err(Error::unavailable(format!(
-            "no node is running in {0}; start the pool with `saltpan up --pool {0}`",
-            dir.display()
+            "no node is running in {}; start the pool with `saltpan up --pool {}`",
+            dir.display(),
+            shell::quoted(dir.display())
         )));
     }
     nodes.sort_unstable();

@@ -8,10 +8,11 @@ use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
     Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
 };
-use saltpan_proto::external::Dependent;
+use saltpan_proto::external::{Dependent, Keeper};
 use saltpan_proto::history::{History, MAX_HISTORIES};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
+use saltpan_proto::old_files::OldFile;
 use saltpan_proto::recovery::{Accepted, Resume, Resumed, check_address};
 use saltpan_proto::release::Format;
 use saltpan_proto::schedule::{ScheduleInfo, ScheduleKey};
@@ -453,9 +454,15 @@ impl Engine {
     pub async fn find_dependent(
         &self,
         paths: &[String],
+        files: &[OldFile],
         after: Option<SeriesId>,
     ) -> Result<(Option<Dependent>, Option<SeriesId>)> {
-        crate::external::find_dependent(&self.0, paths, after).await
+        crate::external::find_dependent(&self.0, paths, files, after).await
+    }
+
+    /// Some of the snapshots and other arrays that need the users' files on which a name rests.
+    pub async fn other_keepers(&self, name: &str) -> Result<Vec<Keeper>> {
+        crate::external::other_keepers(&self.0, name).await
     }
 
     /// See [`Query::Doubts`].

@@ -52,10 +52,10 @@ impl Archive {
         Self { url: url.into(), ..Self::default() }
     }
 
-    /// Lets a pool whose nodes run as the caller send arrays there. A prefix on S3 needs nothing.
-    pub fn initialise(&self, name: &str, pool: PoolId) -> Result<()> {
+    /// Fails unless a pool whose nodes run as the caller can send arrays there. A prefix on S3 needs nothing.
+    pub fn check_takes_stores(&self, name: &str, pool: PoolId) -> Result<()> {
         match self.place(name)? {
-            Place::Folder(root) => Ok(saltpan_archive::initialise(&root, pool)?),
+            Place::Folder(root) => Ok(saltpan_archive::check_takes_stores(&root, pool)?),
             Place::Bucket(_) => Ok(()),
         }
     }

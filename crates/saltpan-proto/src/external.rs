@@ -65,11 +65,19 @@ pub fn private_folder(pool: PoolId) -> String {
 
 /// Whether a path leads through the [private folder](private_folder) of any pool.
 pub fn is_private(path: &str) -> bool {
-    // A file system may ignore case.
-    path.to_ascii_lowercase().split('/').any(|part| {
+    from_private_folder(path).is_some()
+}
+
+/// The end of a path, from the [private folder](private_folder) of any pool on.
+pub fn from_private_folder(path: &str) -> Option<&str> {
+    let is_folder = |part: &str| {
+        // A file system may ignore case.
+        let part = part.to_ascii_lowercase();
         let id = part.strip_prefix(PRIVATE_PREFIX);
         id.is_some_and(|id| id.len() == 16 && id.bytes().all(|it| it.is_ascii_hexdigit()))
-    })
+    };
+    let starts = [0].into_iter().chain(path.match_indices('/').map(|it| it.0 + 1));
+    starts.map(|start| &path[start..]).find(|rest| rest.split('/').next().is_some_and(is_folder))
 }
 
 /// A file as it was when it was indexed.
@@ -83,8 +91,8 @@ pub struct SourceFile {
     pub path: String,
     /// From before it was indexed.
     pub fingerprint: Fingerprint,
-    /// That of the archive's folder, which tells a file that is gone from an archive that is not
-    /// mounted. A program leaves this to its node too.
+    /// That of the archive's folder, or a mark of the last mount point between that and the file. It
+    /// tells a file that is gone from one that is not mounted. A program leaves this to its node too.
     #[serde(default)]
     pub archive_inode: u64,
 }
@@ -218,6 +226,21 @@ pub struct Dependent {
     pub array: String,
     /// Whether the newest version of some array does. If not, only snapshots and readers do.
     pub is_live: bool,
+    /// Whether an array under the name that was asked about has mapped them.
+    #[serde(default)]
+    pub is_of_name: bool,
+    /// If a name was asked about, something else that needs them. Readers do not count.
+    #[serde(default)]
+    pub other: Option<Keeper>,
+}
+
+/// An array that rests on some files.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Keeper {
+    /// The named snapshot in which it does, if it is not the newest version.
+    pub snapshot: Option<String>,
+    /// Its last name.
+    pub array: String,
 }
 
 /// Why a chunk cannot be read. Each has a sentence that names the file.

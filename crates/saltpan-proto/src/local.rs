@@ -24,9 +24,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::archiving;
 use crate::directory::DrainMode;
-use crate::external::{ChunkTable, Dependent, Sample, Staged};
+use crate::external::{ChunkTable, Dependent, Keeper, Sample, Staged};
 use crate::history::History;
 use crate::job::{JobAttempt, JobRecord};
+use crate::old_files::OldFile;
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::schedule::{ScheduleInfo, ScheduleKey};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
@@ -378,8 +379,12 @@ pub enum Call {
     /// Raises the pool's format, without these drained nodes. For operators. Answers `Finalized`.
     Finalize { without: Vec<NodeId> },
     /// Looks for anything in the pool that rests on these files or folders, among the next few series `after`
-    /// one. Each is an URL, an [origin](crate::mounts), or is absolute and has no link. Answers `Dependent`.
-    FindDependent { paths: Vec<String>, after: Option<SeriesId> },
+    /// one. Each is an URL, an [origin](crate::mounts), or is absolute and has no link. `files` are some of
+    /// those at and under them. Answers `Dependent`.
+    FindDependent { paths: Vec<String>, after: Option<SeriesId>, files: Vec<OldFile> },
+    /// Some of the named snapshots, and of the arrays outside this name, that need the users' files on which
+    /// its arrays rest or have rested. Answers `Keepers`.
+    OtherKeepers { name: String },
     /// Which committed bytes lie in files, among up to [`MAX_MASKED_BYTES`](crate::external::MAX_MASKED_BYTES)
     /// of a range. Answers `Mask`.
     ExternalMask { range: RangeRef, packed: Range<u64> },
@@ -543,6 +548,7 @@ pub enum Reply {
         found: Option<Dependent>,
         last: Option<SeriesId>,
     },
+    Keepers(Vec<Keeper>),
     /// A bit for each byte, the lowest first.
     Mask(Bytes),
 }

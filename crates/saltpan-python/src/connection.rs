@@ -207,6 +207,12 @@ impl Connection {
         Ok(waiting(py, || self.pool.find_dependent(&paths))?.map(|it| (it.array, it.is_live)))
     }
 
+    /// What else needs the files of a name: each an array, and its snapshot if it is in one.
+    fn other_keepers(&self, py: Python<'_>, name: &str) -> PyResult<Vec<(String, Option<String>)>> {
+        let found = waiting(py, || self.pool.other_keepers(name))?;
+        Ok(found.into_iter().map(|it| (it.array, it.snapshot)).collect())
+    }
+
     fn purged_from(&self, py: Python<'_>, snapshot: &str) -> PyResult<Vec<String>> {
         waiting(py, || self.pool.purged_from(snapshot))
     }

@@ -6,6 +6,7 @@
 use std::ffi::OsString;
 use std::time::SystemTime;
 
+use saltpan_proto::shell;
 use saltpan_proto::team::{JOBS_PREFIX, Progress, TeamSpec};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
@@ -176,8 +177,9 @@ impl Record {
         if array.spec.attrs == RESTORED {
             return Err(Error::bad_value(format!(
                 "job {} ran before this pool was restored from a backup, which lacks its progress; \
-                 choose another --name, or `saltpan rm {name}` to run it from its start",
-                name_of(name)
+                 choose another --name, or `saltpan rm {}` to run it from its start",
+                name_of(name),
+                shell::operand(name)
             )));
         }
         let plan = serde_json::from_str(&array.spec.attrs)

@@ -11,6 +11,7 @@ from concurrent.futures import Executor
 from typing import Any, Literal
 
 from saltpan import _staging
+from saltpan._advice import command, option
 from saltpan._s3 import Location, S3Path, located
 from saltpan.errors import AlreadyExists
 from saltpan.pool import Pool
@@ -167,8 +168,8 @@ def import_files(
         check_kinds(files)
     dims = _names(along)
     if isinstance(by, str) and len(dims) != 1:
-        remedy = f"write `--by {dims[0]}={by}`" if dims else "add `--along`"
-        raise ValueError(f"`--by {by}` does not say which dimension it is for; {remedy}")
+        remedy = f"write {option('--by', f'{dims[0]}={by}')}" if dims else "add `--along`"
+        raise ValueError(f"{option('--by', by)} does not say which dimension it is for; {remedy}")
     keys = {dims[0]: by} if isinstance(by, str) else by or {}
     drop, stack, recode, lossy = (tuple(sorted(_names(it))) for it in (drop, stack, recode, lossy))
     rules = Rules(
@@ -201,7 +202,7 @@ def _check_free(pool: Pool, name: str) -> None:
     except AlreadyExists:
         raise AlreadyExists(
             f"{name!r} exists; pick another name, add steps or variables to it with `--append`, or "
-            f"run `saltpan rm -r {name}`"
+            f"run {command('saltpan rm -r', name)}"
         ) from None
 
 

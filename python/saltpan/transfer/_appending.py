@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from saltpan import _dataset, _encoding, _locks, _staging
+from saltpan._advice import option
 from saltpan._cf import LIMITS
 from saltpan._dataset import Dataset, Variable
 from saltpan._meaning import Meaning
@@ -261,7 +262,7 @@ class Append:
             if path not in self._rules.lossy and (fill := old.changed_default(raw, values)):
                 raise SourceError(
                     f"{path!r} of {name!r}: {fill} may be a value, or netCDF's mark of an "
-                    f"unwritten element; pass `--lossy {path}` to take it for that mark"
+                    f"unwritten element; pass {option('--lossy', path)} to take it for that mark"
                 )
             return values
 

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset
 
 _FMS, _NEMO, _ROMS = "domain_decomposition", "DOMAIN_position_first", "partition"
@@ -64,7 +65,8 @@ class _MisfitError(Exception):
     def __init__(self, owner: str, name: str, value: Any) -> None:
         super().__init__(
             f"its attribute {owner}:{name}, {np.ravel(value).tolist()}, and those beside it do not "
-            f"match its dimensions; pass `--attr {owner}:{name}=` to place the files without it"
+            f"match its dimensions; pass {option('--attr', f'{owner}:{name}=')} to place the files "
+            "without it"
         )
 
 

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from saltpan import _cf
+from saltpan._advice import option
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan.transfer import _dates
 from saltpan.transfer._coding import RAW_ATTRS
@@ -43,17 +44,20 @@ class Naming(NamedTuple):
         try:
             matches = [*re.finditer(pattern, source)]
         except re.error as error:
-            raise ValueError(f"`--from-name {dim}=` takes a regular expression: {error}") from None
+            raise ValueError(
+                f"{option('--from-name', f'{dim}=')} takes a regular expression: {error}"
+            ) from None
         if any(map(_has_groups_apart, matches)):
             raise ValueError(
-                f"the pattern {pattern!r} has several groups; give `--from-name {dim}=` one group "
+                f"the pattern {pattern!r} has several groups; give "
+                f"{option('--from-name', f'{dim}=')} one group "
                 "round all of the text that counts, and write any others as (?:...)"
             )
         found = {it[it.lastindex or 0] for it in matches} - {""}
         if len(found) != 1:
             raise ValueError(
                 f"the pattern {pattern!r} finds {sorted(found) or 'nothing'} in {source}; give "
-                f"`--from-name {dim}=` one that finds a single text in each path"
+                f"{option('--from-name', f'{dim}=')} one that finds a single text in each path"
             )
         return found.pop()
 
@@ -67,7 +71,8 @@ class Naming(NamedTuple):
         wanted = f"date like {self.format!r}" if self.format else "whole number or ISO date"
         raise ValueError(
             f"{text!r}, in {source}, is no {wanted}, so it cannot order the files; say how to read "
-            f"it, as in `--name-format {self.dim}=%b%Y`, or give the files in their order without "
+            f"it, as in {option('--name-format', f'{self.dim}=%b%Y')}, or give the files in their "
+            "order without "
             "`--from-name`"
         )
 

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 
 from saltpan import _cf
+from saltpan._advice import option
 from saltpan._encoding import decode_attrs
 from saltpan.transfer._axis import Axis, Run
 from saltpan.transfer._coding import CONVERTIBLE, Coding, same
@@ -44,12 +45,12 @@ def misfit(
     apart = "import the file under another name"
     if first.is_stored and not first.forms.keys() >= source.forms.keys():
         name = path.rpartition("/")[2]
-        apart = f"keep both with `--rename {name}={name}_2`"
+        apart = f"keep both with {option('--rename', f'{name}={name}_2')}"
     elif not first.is_stored and source.forms.keys() != first.forms.keys():
         apart = "add the file afterwards with `--append` and `--rename`, which keeps both"
-    lossy = [f"keep only one with `--lossy {path}`"] * may_be_lossy
+    lossy = [f"keep only one with {option('--lossy', path)}"] * may_be_lossy
     remedy = "; or ".join(
-        [*remedies, apart, *lossy, f"leave the variable out with `--drop {path}`"]
+        [*remedies, apart, *lossy, f"leave the variable out with {option('--drop', path)}"]
     )
     return ValueError(f"{source.source} does not fit {first.source}: {path!r} {problem}; {remedy}")
 
@@ -120,7 +121,7 @@ def check_pointers(sources: Sequence[Summary], holders: Holders, axes: Mapping[s
             raise ValueError(
                 f"{path!r} refers to elements of {', '.join(pointer.dims)} by their positions in "
                 "its own file, as in a ragged array or a mesh, and the join would move those; "
-                f"import each file under a name of its own, or pass `--drop {path}`"
+                f"import each file under a name of its own, or pass {option('--drop', path)}"
             )
 
 
@@ -152,8 +153,9 @@ def check_loose_bounds(
             if any(name == edges or (not has_bounds and _is_pairs(name, it, dim)) for it in loose):
                 raise ValueError(
                     f"the files count {time!r} in different units, and nothing says whether "
-                    f"{path!r} holds its bounds; if so pass `--attr {time}:bounds={name}`, or keep "
-                    f"its numbers with `--lossy {path}`"
+                    f"{path!r} holds its bounds; if so pass "
+                    f"{option('--attr', f'{time}:bounds={name}')}, or keep "
+                    f"its numbers with {option('--lossy', path)}"
                 )
 
 
@@ -207,7 +209,8 @@ def _conflict(path: str, form: Form, model: Form) -> tuple[str, ...]:
         return (
             f"is coded differently, and readers disagree on whether its {key}, which is written as "
             "floats, limits the packed integers or the unpacked values",
-            f"leave that out with `--attr {path}:{key}=`, or give that flag the packed integers",
+            f"leave that out with {option('--attr', f'{path}:{key}=')}, or give that flag the "
+            "packed integers",
         )
     if key := ours.conflict(theirs):
         problem = f"has {key} {ours.attrs.get(key)!r}, not {theirs.attrs.get(key)!r}"
@@ -260,7 +263,7 @@ def _check_dimensions(
         if sorted(form.dims) == sorted(dims):
             remedies = [f"put them in that order, as `ncpdq -a {','.join(dims)}` does"]
         elif form.dims == tuple(dim for dim in dims if dim not in lacking):
-            remedies = [f"pass `--stack {path}` to repeat it along those that it lacks"]
+            remedies = [f"pass {option('--stack', path)} to repeat it along those that it lacks"]
         raise misfit(source, first, path, f"has dimensions {form.dims}, not {(*dims,)}", *remedies)
     ours, theirs = (
         [(dim, n) for dim, n in zip(it.dims, it.shape, strict=True) if dim not in placed]
@@ -269,7 +272,7 @@ def _check_dimensions(
     for (dim, length), (_, wanted) in zip(ours, theirs, strict=True):
         if length != wanted:
             problem = f"has dimensions {dict(ours)}, not {dict(theirs)}"
-            remedy = f"if they are parts of one domain, add `--along {dim}`"
+            remedy = f"if they are parts of one domain, add {option('--along', dim)}"
             raise misfit(source, first, path, problem, *[remedy] * (not first.is_stored))
 
 
@@ -286,7 +289,7 @@ def _check_lengths(sources: Sequence[Summary], holders: Holders, axes: Mapping[s
                 how = "pass" if first.is_stored else "add the file afterwards with `--append` and"
                 raise ValueError(
                     f"{source.source} does not fit {first.source}: its {dim!r} has length "
-                    f"{length}, not {min(lengths)}; {how} `--rename {dim}={dim}_2`"
+                    f"{length}, not {min(lengths)}; {how} {option('--rename', f'{dim}={dim}_2')}"
                 )
 
 

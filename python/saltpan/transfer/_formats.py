@@ -15,6 +15,7 @@ from typing import Any
 
 import numpy as np
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset, lineage
 from saltpan._encoding import encode_element, missing_element
 from saltpan._s3 import Location, S3Path
@@ -89,7 +90,7 @@ class Reader:
             return
         if isinstance(path, Path) and path.is_dir() and _kinds.of(path) == Kind.ICECHUNK:
             raise OSError(
-                f"{str(path)!r} got a commit while it was read; pass `--revision {before}`"
+                f"{str(path)!r} got a commit while it was read; pass {option('--revision', before)}"
             )
         raise OSError(f"{str(path)!r} changed while it was read; import it again once it is whole")
 

@@ -1,6 +1,7 @@
 """Whether what no file gives is land that a model left out, or a file that is missing. No I/O."""
 
 import itertools
+import shlex
 import warnings
 from collections import defaultdict
 from collections.abc import Sequence
@@ -125,7 +126,7 @@ def _gap(
         along = {name: form for name, form in file.forms.items() if lead in form.dims}
         has_more = not (file.is_stored or file.forms.keys() <= sources[holders[0]].forms.keys())
         if has_more and along and all(form.is_coordinate for form in along.values()):
-            flags = " ".join(f"--drop {name}" for name in along)
+            flags = " ".join(f"--drop {shlex.quote(name)}" for name in along)
             return ValueError(
                 f"{file.source} has a step of {lead} that no other file has, and no data along it, "
                 f"like a model's static file; leave it out, and add it with `--append {flags}`"

@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from tqdm import tqdm
 
 from saltpan import _dataset, _encoding, _locks, _native, _staging
+from saltpan._advice import option
 from saltpan._dataset import Dataset, Variable
 from saltpan._s3 import Location, S3Path, in_parallel, located
 from saltpan._staging import Stage
@@ -140,7 +141,7 @@ class Join:
         old = Summary.of(repr(self.name), stored, self.rules, is_stored=True)
         if receipts.is_appended(old, files, partial(self._are_stored, stored)):
             return [path for path, form in old.forms.items() if old.sizes.keys() & form.dims]
-        old.stale = in_place.stale_statics(stored, files, self.rules)
+        old.stale = in_place.stale_statics(stored, [old, *files], self.paths, self.rules)
         plan = self._plan([old, *files], [stored, *self.paths], mapper)
         assert plan.append
         if self.name in snapshot and any(it.path not in old.forms for it in plan.layout.variables):
@@ -388,15 +389,23 @@ class Join:
         try:
             return ours.convert(raw, theirs, lossy=path in rules.lossy)
         except InexactError as error:
-            remedies = [f"`--recode {path}` to rewrite {self.name!r} in a type that holds both"]
+            remedies = [
+                f"{option('--recode', path)} to rewrite {self.name!r} in a type that holds both"
+            ]
             remedies *= rules.append and path not in rules.recode
             if error.attr:
-                remedies = [f"`--attr {path}:{error.attr}=` to leave that attribute out"]
+                remedies = [
+                    f"{option('--attr', f'{path}:{error.attr}=')} to leave that attribute out"
+                ]
             if path not in rules.lossy and theirs.dtype.kind in "iuf":
-                remedies.append(f"`--lossy {path}` to let such values be rounded or become missing")
+                remedies.append(
+                    f"{option('--lossy', path)} to let such values be rounded or become missing"
+                )
             if not rules.append and ours.mark is None and ours.dtype == theirs.dtype:
-                remedies.append(f"`--attr {path}:_FillValue=N` with a number that it never has")
-            remedy = ", or ".join(remedies) or f"`--drop {path}`"
+                remedies.append(
+                    f"{option('--attr', f'{path}:_FillValue=N')} with a number that it never has"
+                )
+            remedy = ", or ".join(remedies) or option("--drop", path)
             raise SourceError(f"{path!r} of {source}: {error}; pass {remedy}") from None
 
 

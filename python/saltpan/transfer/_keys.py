@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from saltpan._advice import option
 from saltpan.transfer import _ranking
 from saltpan.transfer._axis import Axis, Run
 from saltpan.transfer._coding import InexactError
@@ -64,7 +65,7 @@ def find(placed: Mapping[int, Summary], dim: str, rules: Rules, *, is_named: boo
 def _check_can_be_read(source: Summary, dim: str, path: str, rules: Rules) -> None:
     labels = source.labels[dim][path]
     if labels.format and not labels.is_text:
-        raise ValueError(f"{path!r} is no text, so it takes no format; pass `--by {path}`")
+        raise ValueError(f"{path!r} is no text, so it takes no format; pass {option('--by', path)}")
     if (text := labels.first_name) is not None and (labels.format or path.split("/")[-1] != dim):
         wanted = f"date like {labels.format!r}" if labels.format else "ISO date"
         raise ValueError(
@@ -150,7 +151,7 @@ def place(
     if are_shared and path not in rules.lossy and _is_coarse(distinct, [*ranks.values()]):
         axis.doubt = (
             f"its type is too coarse to tell steps apart; pass {remedy()}, or if they are the "
-            f"same steps, `--lossy {path}` and `--overlap`"
+            f"same steps, {option('--lossy', path)} and `--overlap`"
         )
     for each in files if not rules.overlap else ():
         for rank in each.ranks[~_ranking.firsts(each.ranks)][:1]:

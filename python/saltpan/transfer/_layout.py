@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import missing_element
 from saltpan.transfer._arrangement import Arrangement
@@ -119,15 +120,17 @@ def _with_a_missing_value(variable: Variable, *, is_fixed: bool) -> Variable:
     if dtype.kind not in "iuf" or (is_enum and "_FillValue" not in variable.attrs):
         raise ValueError(
             f"{problem} its type has no missing value; add the files that give it, or pass "
-            f"`--drop {path}`"
+            f"{option('--drop', path)}"
         )
     if variable.attrs.get("dtype") == "bool":  # xarray would read what it masks as True.
-        remedy = f"pass `--attr {path}:dtype=` to keep it as integers"
+        remedy = f"pass {option('--attr', f'{path}:dtype=')} to keep it as integers"
         raise ValueError(f"{problem} a boolean cannot be missing; {remedy}")
     if (mark := Coding.of(variable, Dataset([], {})).mark) is not None:
         return replace(variable, fill_value=mark)
     if is_fixed:
-        raise ValueError(f"{problem} it is stored with no missing value; pass `--recode {path}`")
+        raise ValueError(
+            f"{problem} it is stored with no missing value; pass {option('--recode', path)}"
+        )
     fill = spare_fill(dtype, variable.attrs)
     return replace(variable, attrs=variable.attrs | {"_FillValue": fill}, fill_value=fill)
 

@@ -14,6 +14,7 @@ from typing import Any
 import netCDF4
 import numpy as np
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import encode_element
 from saltpan.transfer import (
@@ -170,7 +171,7 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
             at: why for at, why in foreign if at.rpartition("/")[2] not in unreadable or at in found
         }
     for name in problems.keys() - set(drop):
-        raise ValueError(f"{name!r} of {path} {problems[name]}; pass `--drop {name}`")
+        raise ValueError(f"{name!r} of {path} {problems[name]}; pass {option('--drop', name)}")
     kept = {name: each for name, each in found.items() if name not in drop}
     if file.disk_format == "HDF5":
         virtual = _virtual.stored_elsewhere(path, kept)
@@ -198,7 +199,9 @@ def _with_their_sources(path: Path, virtual: dict[str, str]) -> Iterator[None]:
         for name, dataset in virtual.items():
             with _LIBRARY:
                 if why := _virtual.problem(path, dataset):
-                    raise OSError(f"{name!r} of {path} {why}; mend that, or pass `--drop {name}`")
+                    raise OSError(
+                        f"{name!r} of {path} {why}; mend that, or pass {option('--drop', name)}"
+                    )
 
     check()
     yield

@@ -6,6 +6,7 @@ from functools import partial
 from itertools import chain
 from typing import Any, NamedTuple
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset
 from saltpan._s3 import Location
 from saltpan.transfer import _repeats
@@ -223,7 +224,8 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
         for label in _rounded(arrangement, comparison):
             return ValueError(
                 f"once {label!r} is rounded, {later.source} has {place} of {earlier.source}, and "
-                f"other values of {path!r} there ({detail}); pass `--recode {label}` instead"
+                f"other values of {path!r} there ({detail}); pass {option('--recode', label)} "
+                "instead"
             )
         if dim := _labelled_dim(arrangement, comparison):
             keys = [rules.by_flag(dim, path)] * later.forms[path].may_be_a_key(dim)
@@ -231,7 +233,8 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
             return ValueError(
                 f"{later.source} repeats {place} of {earlier.source}, but its {path!r} differs "
                 f"({detail}); if they are different steps, pass {by}; if it only says when they "
-                f"were written, or is a result, pass `--drop {path}`, or `--lossy {path}` to keep "
+                f"were written, or is a result, pass {option('--drop', path)}, or "
+                f"{option('--lossy', path)} to keep "
                 "one"
             )
         return ValueError(
@@ -242,9 +245,9 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
     if not earlier.is_stored and earlier.forms.keys() == later.forms.keys():
         name = path.rpartition("/")[2]
         if name not in rules.along and earlier.forms[path].dims == (name,):
-            remedies.append(f"if they are parts of one whole, add `--along {name}`")
+            remedies.append(f"if they are parts of one whole, add {option('--along', name)}")
         elif rules.along:
-            remedies.append(f"pass `--stack {path}` to keep each file's")
+            remedies.append(f"pass {option('--stack', path)} to keep each file's")
         else:
             remedies.append("say which dimension to join along, such as `--along time`")
     problem = f"has other values ({detail})"

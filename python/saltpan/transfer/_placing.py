@@ -12,6 +12,7 @@ from dataclasses import replace
 from itertools import accumulate
 from typing import Any
 
+from saltpan._advice import option
 from saltpan.transfer import _keys
 from saltpan.transfer._axis import Axis, Run, Runs
 from saltpan.transfer._editing import Naming
@@ -74,7 +75,8 @@ def place(sources: Sequence[Summary], rules: Rules) -> dict[str, Axis]:
     if len(in_order) > 1:
         raise ValueError(
             f"the files' order can settle only one of {' and '.join(in_order)}; take the others "
-            f"from their names, as in `--from-name '{next(iter(in_order))}=_([0-9]+)[.]nc'`"
+            "from their names, as in "
+            + option("--from-name", f"{next(iter(in_order))}=_([0-9]+)[.]nc")
         )
     for dim, lengths in in_order.items():
         axes[dim] = _by_order(sources, lengths, dim, [*axes.values()], dim == lead)
@@ -146,7 +148,7 @@ def _lengths(sources: Sequence[Summary], dim: str) -> list[int | None]:
     if first.is_stored and dim not in first.sizes and not is_theirs:
         raise ValueError(
             f"{first.source} has no variable with a dimension {dim!r}; to give it one, import its "
-            f"files again with `--along {dim}`"
+            f"files again with {option('--along', dim)}"
         )
     if any(n is not None for n in lengths[first.is_stored :]) or first.labels[dim]:
         return lengths
@@ -182,7 +184,8 @@ def _name_ranks(files: Mapping[int, Summary], naming: Naming) -> dict[int, int]:
     ranks = {each: rank for rank, each in enumerate(sorted({*found.values()}))}
     if len({*map(len, ranks)}) > 1:
         raise ValueError(
-            f"`--from-name {naming.dim}=` finds numbers in some names and dates in others; give "
+            f"{option('--from-name', f'{naming.dim}=')} finds numbers in some names and dates in "
+            "others; give "
             "the files in their order without it"
         )
     return {number: ranks[each] for number, each in found.items()}
@@ -227,7 +230,8 @@ def _by_order(
         *starts, total = accumulate((lengths[each] or 0 for each in numbers), initial=0)
         places.update(zip(numbers, starts, strict=True))
         totals.setdefault(total, sources[numbers[0]].source)
-    remedy = f"add what is missing, or place them by their names with `--from-name {dim}=PATTERN`"
+    flag = option("--from-name", f"{dim}=PATTERN")
+    remedy = f"add what is missing, or place them by their names with {flag}"
     if len(totals) > 1:
         (a, one), (b, other), *_ = totals.items()
         raise ValueError(

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset
 from saltpan._s3 import Location
 from saltpan.transfer import _fitting, _gaps, _layout, _overlaps, _tasks, in_place
@@ -39,7 +40,8 @@ def check(
             if dim != arrangement.lead and stored.sizes.get(dim, axis.length) != axis.length:
                 raise ValueError(
                     f"the files have {axis.show(axis.length - 1, sources)}, which {stored.source} "
-                    f"lacks, and an append lengthens only one dimension; give `--along {dim}` first"
+                    "lacks, and an append lengthens only one dimension; give "
+                    f"{option('--along', dim)} first"
                 )
     _overlaps.check(arrangement, reader, inputs, mapper)
     _gaps.check(arrangement)

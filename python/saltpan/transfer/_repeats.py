@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 
 from saltpan import _cf
+from saltpan._advice import option
 from saltpan._encoding import decode_attrs
 from saltpan.transfer._arrangement import Arrangement
 from saltpan.transfer._axis import Axis, Run
@@ -124,7 +125,7 @@ def _other_date(arrangement: Arrangement, axis: Axis, one: Summary, other: Summa
         return (
             f"its `{name}` is {theirs[name]}, not {ours[name]}; if they are different steps, pass "
             f"{order_flag(one, axis.dim, arrangement.rules)}; if {key!r} does not count from that "
-            f"date, pass `--attr {name}=` and `--overlap`"
+            f"date, pass {option('--attr', f'{name}=')} and `--overlap`"
         )
     return None
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from saltpan._advice import option
 from saltpan.transfer._editing import Naming
 
 ORDER = "order"
@@ -42,12 +43,16 @@ class Rules:
 
     def __post_init__(self) -> None:
         for dim in (each for each in self.along if self.along.count(each) > 1):
-            raise ValueError(f"`--along {dim}` is given twice; name each dimension once")
+            raise ValueError(f"{option('--along', dim)} is given twice; name each dimension once")
         for flag, dims in {"--by": self.by, "--from-name": self.from_name}.items():
             for dim in dims.keys() - {*self.along}:
-                raise ValueError(f"`{flag}` places files along {dim!r}, so add `--along {dim}`")
+                raise ValueError(
+                    f"`{flag}` places files along {dim!r}, so add {option('--along', dim)}"
+                )
         for dim in self.name_format.keys() - self.from_name.keys():
-            raise ValueError(f"`--name-format` reads what `--from-name {dim}=` finds, so add that")
+            raise ValueError(
+                f"`--name-format` reads what {option('--from-name', f'{dim}=')} finds, so add that"
+            )
         if self.start is not None and not (self.append and self.along):
             raise ValueError(
                 "`--start` says where an append is to start, so it needs `--append` and `--along`"
@@ -71,4 +76,4 @@ class Rules:
 
     def by_flag(self, dim: str, key: str) -> str:
         """The option that gives a dimension this key, for a message."""
-        return f"`--by {f'{dim}=' * (len(self.along) > 1)}{key}`"
+        return option("--by", f"{f'{dim}=' * (len(self.along) > 1)}{key}")

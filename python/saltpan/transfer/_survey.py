@@ -5,6 +5,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple, TypeVar
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset, Variable, resolve
 from saltpan._encoding import encode_attrs
 from saltpan._pointers import Pointer
@@ -118,7 +119,8 @@ class Summary:
                     problem = f"there are several lengths for the dimension {dim!r}"
                 else:
                     continue
-                remedy = f"pass `--drop {each.path}`, or import each file under a name of its own"
+                drop = option("--drop", each.path)
+                remedy = f"pass {drop}, or import each file under a name of its own"
                 raise ValueError(f"{self.source} cannot be joined: {problem}; {remedy}")
 
 

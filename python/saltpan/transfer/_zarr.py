@@ -14,6 +14,7 @@ from typing import Any
 import numpy as np
 import zarr
 
+from saltpan._advice import option
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import encode_element
 from saltpan._s3 import Location
@@ -97,7 +98,9 @@ def _check_links(path: Path, arrays: Collection[str], drop: Collection[str]) -> 
         name = link.relative_to(path).as_posix()
         name = next((at for at in arrays if name.startswith(f"{at}/")), name)
         if not any(f"{name}/".startswith(f"{each}/") for each in drop):
-            raise OSError(f"{str(link)!r} is a broken link; mend it, or pass `--drop {name}`")
+            raise OSError(
+                f"{str(link)!r} is a broken link; mend it, or pass {option('--drop', name)}"
+            )
 
 
 def _broken_links(folder: Path) -> Iterator[Path]:
@@ -119,7 +122,7 @@ def _check_whole(path: Any, members: dict[str, Any], drop: Collection[str]) -> N
                 lost.append(name)
     for name in lost:
         if not any(f"{name}/".startswith(f"{each}/") for each in drop):
-            remedy = f", or pass `--drop {name}`" * bool(name)
+            remedy = f", or pass {option('--drop', name)}" * bool(name)
             raise OSError(f"{str(path / name)!r} has lost its metadata; copy it again{remedy}")
 
 

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use saltpan_client::{Error, ErrorKind, Pool, Reason, limit_restart_wait};
+use saltpan_proto::shell;
 use saltpan_proto::team::{TeamCall, TeamReply};
 use saltpan_team::record::{Phase, Plan, Record, digest, folder_digest};
 
@@ -67,7 +68,10 @@ fn admit_through(pool: &Pool, launch: &Launch) -> Result<Plan> {
             }
             Some(record) => {
                 let mut plan = record.plan.clone();
-                let advice = format!("choose another --name, or `saltpan rm {}`", record.path());
+                let advice = format!(
+                    "choose another --name, or `saltpan rm {}`",
+                    shell::operand(record.path())
+                );
                 ensure!(plan.command == command, "job {name} had another command; {advice}");
                 ensure!(plan.ranks == ranks, "job {name} had {} ranks; {advice}", plan.ranks);
                 let both = submission.zip(plan.submission.as_ref());

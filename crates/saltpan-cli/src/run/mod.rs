@@ -29,6 +29,7 @@ use rustix::process::Signal;
 use saltpan_client::Pool;
 use saltpan_proto::NodeId;
 use saltpan_proto::job::MAX_LABEL_CHARS;
+use saltpan_proto::shell;
 use saltpan_proto::team::MAX_RANKS;
 use saltpan_team as team;
 use saltpan_team::record::{Phase, Plan, Record};
@@ -148,7 +149,10 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
         }
         let silence = silence.min(looked_at.saturating_duration_since(running_since));
         if plan.launch != job.launch.id {
-            bail!("another `saltpan run` has taken job {name} over; see `saltpan job {name}`");
+            bail!(
+                "another `saltpan run` has taken job {name} over; see `saltpan job {}`",
+                shell::operand(name)
+            );
         }
         match plan.phase {
             Phase::Finished => {
@@ -175,7 +179,8 @@ fn supervise(job: &Arc<Job>, agents: &[Arc<Agent>], signal: &AtomicUsize) -> Res
         }
         if silence > CONTACT_LIMIT {
             bail!(
-                "this launcher has lost the pool; job {name} may go on elsewhere: see `saltpan job {name}`"
+                "this launcher has lost the pool; job {name} may go on elsewhere: see `saltpan job {}`",
+                shell::operand(name)
             );
         }
         std::thread::sleep(LOOK_EVERY);

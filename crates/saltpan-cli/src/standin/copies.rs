@@ -1,21 +1,62 @@
 //! Keeps a pool and a copy of its directory from running at once. The nodes see to it that only one
 //! process serves each id, but the two would still merge into one pool with nodes from both.
+//! And it has a copy renumbered, so that neither deletes the stores in archives that the other needs.
 
 use std::ffi::OsStr;
-use std::fs;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use rustix::io::Errno;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use saltpan_node::Config;
 use saltpan_proto::PoolId;
 
 use super::layout::StandIns;
+use super::{launch, ports};
+
+/// Says which folder on which machine the pool last started in.
+const FOLDER_ID: &str = "folder-id";
+
+/// If the pool's folder is not the one that it last started in, gives a node another port. The start then
+/// renumbers the pool, as a copy on real machines must be. `mv` on one file system keeps the folder.
+pub fn part_from_original(pool: &mut StandIns) -> Result<()> {
+    let (path, id) = (pool.dir.join(FOLDER_ID), folder_id(&pool.dir)?);
+    let noted = match fs::read_to_string(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        read => Some(read.with_context(|| format!("cannot read {}", path.display()))?),
+    };
+    if noted.as_ref().is_some_and(|it| *it == id || pool.running().next().is_some()) {
+        return Ok(());
+    }
+    if noted.is_some()
+        && let Some(index) = pool.nodes.iter().position(ports::is_movable)
+    {
+        launch::move_port(pool, index)?;
+        File::open(pool.dir.join("conf"))?.sync_all()?;
+    }
+    let note = || {
+        let mut draft = File::create(path.with_extension("new"))?;
+        draft.write_all(id.as_bytes())?;
+        draft.sync_all()?;
+        fs::rename(path.with_extension("new"), &path)?;
+        File::open(&pool.dir)?.sync_all()
+    };
+    note().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Not every file system has a birth time, nor every machine an id.
+fn folder_id(dir: &Path) -> Result<String> {
+    let found = fs::metadata(dir)?;
+    let born = found.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let machine = fs::read_to_string("/etc/machine-id").unwrap_or_default();
+    Ok(format!("{} {} {}\n", found.ino(), born.unwrap_or_default().as_nanos(), machine.trim()))
+}
 
 /// An error if a copy of the pool is running. No copy is started while the result is held.
 pub fn exclude(pool: &StandIns) -> Result<Option<OwnedFd>> {

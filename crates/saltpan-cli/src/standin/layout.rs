@@ -6,6 +6,7 @@
 //! node-K/            the node's flash, and nothing else
 //! run/node-K.sock    its socket, and node-K.pid beside it
 //! log/node-K.log     its log
+//! folder-id          tells the folder from a copy of it
 //! founding           there only while the pool is being made, before any node has run
 //! ```
 

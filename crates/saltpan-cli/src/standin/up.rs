@@ -83,7 +83,8 @@ pub fn up(dir: &Path, args: &UpArgs) -> Result<()> {
         && pool.running().count() > 0;
     let named = if is_new { Vec::new() } else { archives_of(&pool) };
     let stopped = prepare(&mut pool, args)?;
-    initialise_archives(&pool, &named)?;
+    copies::part_from_original(&mut pool)?;
+    note_unmarked_archives(&pool, &named)?;
     let mut started = start(&mut pool, stopped)?;
     drop((locks, no_copy));
     // A directory of fewer than five voters waits for this word. The layout lists the whole pool.
@@ -100,15 +101,14 @@ fn archives_of(pool: &StandIns) -> Vec<(String, Archive)> {
         .collect()
 }
 
-/// To name an archive is the operator's word that it is there. A later start says no such thing, and may find
-/// an empty mount point, so those that were `named` before are left as they are.
-fn initialise_archives(pool: &StandIns, named: &[(String, Archive)]) -> Result<()> {
+/// An empty mount point looks like a new archive, so only the operator can say that one is there.
+fn note_unmarked_archives(pool: &StandIns, named: &[(String, Archive)]) -> Result<()> {
     let pool_id = pool.nodes[0].load_key()?.pool_id();
     for (name, archive) in archives_of(pool) {
         if !named.iter().any(|it| it.1.url == archive.url)
-            && let Err(error) = archive.initialise(&name, pool_id)
+            && let Err(error) = archive.check_takes_stores(&name, pool_id)
         {
-            println!("note: arrays cannot be sent to archive {name:?}, only read from it: {error}");
+            println!("note: archive {name:?} can only be read so far: {error}");
         }
     }
     Ok(())

@@ -113,7 +113,7 @@ impl Directory {
             Query::Store { writer, series, seed } => {
                 Answer::Store(self.store_verdict(*writer, *seed, series))
             }
-            Query::External { after } => self.external_series(*after),
+            Query::External { after, name } => self.external_series(*after, name.as_deref()),
             Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),
         })

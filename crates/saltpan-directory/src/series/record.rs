@@ -96,6 +96,12 @@ impl Record {
         self.live_bytes - self.sharing.as_ref().map_or(0, |it| it.live_bytes())
     }
 
+    /// At least as many of its bytes as the newest version of one of its `uses` maps.
+    pub fn live_bytes_of(&self, array: ArrayId) -> u64 {
+        let clone = self.sharing.as_ref().and_then(|it| it.get(array));
+        clone.map_or_else(|| self.original_bytes(), |it| it.live_bytes)
+    }
+
     /// How many others are still on flash.
     pub(super) fn unclaimed_bytes(&self) -> u64 {
         self.plain_bytes.saturating_sub(self.original_bytes())

@@ -78,17 +78,21 @@ pub(crate) async fn bytes_under(
     places: &BTreeSet<(String, String)>,
 ) -> Result<u64, FetchError> {
     let table = table_of(KEEP_TRYING_FOR, node, location, &bytes).await?;
-    let is_under = |SourceFile { archive, path, .. }: &SourceFile| {
-        let mut ends = path.match_indices('/').map(|it| it.0).chain([0, path.len()]);
-        ends.any(|end| places.contains(&(archive.clone(), path[..end].into())))
-    };
-    let (is_under, mut len) = (Vec::from_iter(table.files.iter().map(is_under)), 0);
+    let is_under = Vec::from_iter(table.files.iter().map(|it| is_under(it, places)));
+    let mut len = 0;
     for chunk in &table.chunks {
         if matches!(chunk.content, Content::Stored { file, .. } if is_under[file as usize]) {
             table.runs(chunk, &bytes, &mut |run| len += run.len);
         }
     }
     Ok(len)
+}
+
+/// Whether a file is one of some `places`, or lies in one.
+pub(super) fn is_under(file: &SourceFile, places: &BTreeSet<(String, String)>) -> bool {
+    let SourceFile { archive, path, .. } = file;
+    let mut ends = path.match_indices('/').map(|it| it.0).chain([0, path.len()]);
+    ends.any(|end| places.contains(&(archive.clone(), path[..end].into())))
 }
 
 /// Checks that this node reads a new table's files as their own library does. Nothing is cached, so a
@@ -113,7 +117,7 @@ pub(crate) async fn check_sample(node: &Node, table: &ChunkTable, sample: &Sampl
     }
 }
 
-async fn table_of(
+pub(super) async fn table_of(
     patience: Duration,
     node: &Arc<Node>,
     location: &Arc<Location>,

@@ -17,6 +17,10 @@ pub(crate) const MOST_PARTS: u32 = 1 << 20;
 /// the directory has released it. So one without it has never been mapped, or is half deleted.
 pub(crate) const RECORDED: &str = "recorded";
 
+/// A store has this folder once a pool that may be a copy has mapped it. Nothing says when the last of them
+/// is done with it, so none deletes it.
+pub(crate) const SHARED: &str = "shared";
+
 /// The name of a store's folder. It says all that the directory must be asked about the store.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StoreName {

@@ -15,7 +15,7 @@ use tracing::{info, warn};
 use super::collect::recent_rebuild;
 use crate::calls::unpack;
 use crate::external::is_home;
-use crate::external::store::{RECORDED, StoreName};
+use crate::external::store::{RECORDED, SHARED, StoreName};
 use crate::node::Node;
 use crate::transaction::heal_store;
 
@@ -52,10 +52,13 @@ async fn collect(node: &Arc<Node>, archive: &str) -> Result<u32> {
         let (verdict, store) = (verdict_on(node, name).await?, format!("{top}/{name}"));
         if verdict == StoreVerdict::Needed {
             needed.push(name);
+            failure = mark_if_inherited(node, archive, (name, &store)).await.err().or(failure);
             continue;
         } else if may_lack_commits(node, name).await? {
             // Nothing is deleted yet, but the operator needs to hear of an only copy now.
-            if verdict != StoreVerdict::Released && is_marked(node, archive, &store).await? {
+            if verdict != StoreVerdict::Released
+                && has_mark(node, archive, &store, RECORDED).await?
+            {
                 unmapped.insert(store);
             } else {
                 needed.push(name);
@@ -90,19 +93,36 @@ async fn delete_unless_last_copy(
 ) -> Result<bool> {
     let archives = node.external.archives()?;
     match verdict {
+        _ if has_mark(node, archive, store, SHARED).await? => return Ok(false),
         StoreVerdict::Released => {
             archives.delete(archive, &format!("{store}/{RECORDED}")).await?;
             node.submit(Command::ForgetStore { writer: name.writer, seed: name.seed }).await?;
         }
-        StoreVerdict::Unrecorded if !is_marked(node, archive, store).await? => {}
+        StoreVerdict::Unrecorded if !has_mark(node, archive, store, RECORDED).await? => {}
         _ => return Ok(false),
     }
     archives.delete(archive, store).await.map(|()| true)
 }
 
-/// Whether the store has its [`RECORDED`] folder.
-async fn is_marked(node: &Node, archive: &str, store: &str) -> Result<bool> {
-    Ok(node.external.archives()?.list(archive, store).await?.iter().any(|it| it == RECORDED))
+/// A store that is mapped, and that the directory has no record of, is from before a renumbering. So this
+/// pool may be a copy, whose original must learn that it is not the store's only user.
+async fn mark_if_inherited(
+    node: &Node,
+    archive: &str,
+    (name, store): (StoreName, &str),
+) -> Result<()> {
+    let query = Query::Store { writer: name.writer, series: Vec::new(), seed: name.seed };
+    let verdict = unpack!(node.ask(query).await?, Answer::Store(it) => it)?;
+    if verdict == StoreVerdict::Unrecorded && !has_mark(node, archive, store, SHARED).await? {
+        let path = format!("{store}/{SHARED}/name");
+        node.external.archives()?.put(archive, &path, name.to_string().into()).await?;
+    }
+    Ok(())
+}
+
+/// Whether the store has its [`RECORDED`] or its [`SHARED`] folder.
+async fn has_mark(node: &Node, archive: &str, store: &str, mark: &str) -> Result<bool> {
+    Ok(node.external.archives()?.list(archive, store).await?.iter().any(|it| it == mark))
 }
 
 /// Logs each once, and counts them for `saltpan status`.

@@ -242,11 +242,15 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         Call::Shared { arrays, bytes } => {
             engine.is_shared(user, arrays, bytes).await.map(Reply::Shared)
         }
-        Call::FindDependent { paths, after } => {
+        Call::FindDependent { paths, after, files } => {
             // It reads tables as a load does, and takes as much memory for that.
             let _turn = session.share.loads.acquire().await;
-            let (found, last) = engine.find_dependent(&paths, after).await?;
+            let (found, last) = engine.find_dependent(&paths, &files, after).await?;
             Ok(Reply::Dependent { found, last })
+        }
+        Call::OtherKeepers { name } => {
+            let _turn = session.share.loads.acquire().await;
+            engine.other_keepers(&name).await.map(Reply::Keepers)
         }
         Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
         Call::Histories { arrays } => engine.histories(user, arrays).await.map(Reply::Histories),

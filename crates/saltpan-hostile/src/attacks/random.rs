@@ -145,7 +145,7 @@ fn question(dice: &mut Dice, txn: Handle, arrays: &[ArrayId]) -> Call {
         1 => Call::Written { array: dice.pick(arrays), index: index(dice) },
         _ if dice.one_in(2) => {
             let paths = vec!["/".into(); dice.pick(&[0, 1, 256, 257])];
-            Call::FindDependent { paths, after: None }
+            Call::FindDependent { paths, after: None, files: Vec::new() }
         }
         _ => Call::Locks { from: Default::default() },
     }

@@ -107,8 +107,13 @@ pub enum Query {
         #[serde(default)]
         seed: u64,
     },
-    /// The next few series that rest on files, from after this one.
-    External { after: Option<SeriesId> },
+    /// The next few series that rest on files, from after this one. With a `name`, each also says
+    /// whether it is that name's, and what else needs it.
+    External {
+        after: Option<SeriesId>,
+        #[serde(default)]
+        name: Option<String>,
+    },
 }
 
 /// The answer to a [`Query`].

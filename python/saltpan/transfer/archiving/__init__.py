@@ -5,19 +5,16 @@ chooses the arrays, and describes them in Zarr's terms.
 """
 
 import json
-import os
-from collections.abc import Callable, Set
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from typing import Any, NamedTuple
 
 from tqdm import tqdm
 
 from saltpan._dataset import Variable
-from saltpan.array import Array
-from saltpan.errors import NotFound, Unavailable
 from saltpan.pool import Pool
 from saltpan.transfer import _choosing, _formats
-from saltpan.transfer.in_place.staging import resting_bytes
+from saltpan.transfer.in_place.release import last_look, releasing
 
 
 class Archived(NamedTuple):
@@ -31,7 +28,17 @@ class Archived(NamedTuple):
     left_bytes: int
 
 
-def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = False) -> Archived:
+def archive(
+    pool: Pool,
+    name: str,
+    *,
+    to: str,
+    # Off by default, since a success is taken to mean that the old files can go. There is no gain
+    # to measure. Use it if the files stay. See journal/last-copies.md.
+    leave_others: bool = False,
+    jobs: int = 4,
+    progress: bool = False,
+) -> Archived:
     """Write an array or a dataset to an archive as Zarr, read that back, and free the flash.
 
     Names, rights and values stay, and reads fetch from the archive. Others may go on writing, and
@@ -42,17 +49,25 @@ def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = F
         pool: Where the arrays are.
         name: An array or a group. The caller must own the arrays.
         to: The name that the operator has given the archive.
+        leave_others: Go on even if snapshots, clones or other arrays need the files that these
+            were imported from in place.
         jobs: How many parts of up to 256 MiB to write at once.
         progress: Show progress bars.
 
     Raises:
+        ValueError: Something else needs those files too. Nothing has been changed.
         Unavailable: Because of a change meanwhile, some bytes may still rest on other files.
     """
-    from saltpan.transfer.archiving import _metadata  # Zarr is optional.
-
     if jobs < 1:
         raise ValueError(f"jobs must be 1 or more, not {jobs}")
-    with _choosing.chosen(pool, name := name.rstrip("/"), None, None) as (_, dataset):
+    with releasing(pool, name := name.rstrip("/"), leave_others=leave_others):
+        return _archive(pool, name, to, jobs, progress)
+
+
+def _archive(pool: Pool, name: str, to: str, jobs: int, progress: bool) -> Archived:
+    from saltpan.transfer.archiving import _metadata  # Zarr is optional.
+
+    with _choosing.chosen(pool, name, None, None) as (_, dataset):
         variables = dataset.variables
         leaving = {it.data.name: it for it in variables if _leaves_flash(it, name)}
         if not any(it.data.written_bytes for it in leaving.values()):
@@ -85,40 +100,10 @@ def archive(pool: Pool, name: str, *, to: str, jobs: int = 4, progress: bool = F
             [*threads.map(take, inner)]
             take(root)
             repeat("Swap", "freeing", sum(it.nbytes for it in leaving.values()))
-    archived_bytes, left_bytes = _count(
-        pool, name, {it.data._id for it in leaving.values()}, opened["url"]
-    )
+    sent = {it.data._id for it in leaving.values()}
+    now, archived_bytes = last_look(pool, name, sent, opened["url"])
+    left_bytes = sum(it.written_bytes - it.external_bytes for it in now if it.id in sent)
     return Archived(opened["url"], archived_bytes, left_bytes)
-
-
-def _count(pool: Pool, name: str, sent: Set[int], url: str) -> tuple[int, int]:
-    """The bytes under a name that rest on a store, and those of the `sent` arrays still on flash.
-
-    A success says that nothing under the name needs another file, so it raises unless that is sure.
-    """
-    place = os.path.realpath(url) if os.path.isabs(url) else url
-    advice = "keep their old files and stores, and archive it again"
-    moved = Unavailable(
-        f"arrays of {name!r} were moved or deleted while they were archived, so they cannot be "
-        f"checked; {advice} by its present name"
-    )
-    now, total, strays = pool._tree(name, with_attrs=False).arrays, 0, {}
-    if sent - {it.id for it in now}:
-        raise moved
-    for info in (it for it in now if it.external_bytes):
-        try:
-            external, archived = resting_bytes(Array(pool, info), [], [place])
-        except NotFound as error:
-            raise moved from error
-        total += archived
-        if external > archived:
-            strays[info.name] = external - archived
-    if strays:
-        raise Unavailable(
-            f"{sum(strays.values()):,} bytes of {', '.join(map(repr, strays)):.500} still rest on "
-            f"other files or stores, since they changed while they were archived; {advice}"
-        )
-    return total, sum(it.written_bytes - it.external_bytes for it in now if it.id in sent)
 
 
 def _leaves_flash(variable: Variable, name: str) -> bool:

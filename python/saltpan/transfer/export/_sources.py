@@ -4,6 +4,7 @@ import os
 import time
 from collections.abc import Collection
 
+from saltpan._advice import command
 from saltpan._s3 import Location, S3Path
 from saltpan.pool import Pool
 
@@ -24,8 +25,8 @@ def check_unused(pool: Pool, old: Collection[Location]) -> None:
             group = name.rpartition("/")[0] or name
             raise FileExistsError(
                 f"{name!r} is read in place from {source} or from files that were indexed with it, "
-                f"and could be lost; pick another path, or first have its owner run `saltpan stage "
-                f"{group} --keep`"
+                f"and could be lost; pick another path, or first have its owner run "
+                f"{command('saltpan stage', group, then='--keep')}"
             )
         if time.monotonic() > deadline:
             raise FileExistsError(

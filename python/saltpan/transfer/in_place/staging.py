@@ -14,6 +14,7 @@ from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import NotFound, RangeLost
 from saltpan.pool import Pool
+from saltpan.transfer.in_place.release import last_look, releasing
 
 _STAGED_BYTES, _KEPT_BYTES, _COPIED_BYTES = 1 << 30, 128 << 20, 2 << 20
 _MASKED_BYTES, _BOXES_AT_ONCE = 2 << 20, 64
@@ -29,7 +30,15 @@ class Staged(NamedTuple):
 
 
 def stage(
-    pool: Pool, name: str, *, keep: bool = False, jobs: int = 4, progress: bool = False
+    pool: Pool,
+    name: str,
+    *,
+    keep: bool = False,
+    # Off by default, since a success of `keep` is taken to mean that the files can go. There is no
+    # gain to measure. Use it if the files stay. See journal/last-copies.md.
+    leave_others: bool = False,
+    jobs: int = 4,
+    progress: bool = False,
 ) -> Staged:
     """Fetch an array that is in place or archived, or all such under a name, on all nodes.
 
@@ -41,13 +50,16 @@ def stage(
         name: An array or a group.
         keep: Write the values back as the pool's own bytes, which count against the quota and no
             longer need the files. Each part is a commit of its own, so an interrupted call can be
-            repeated. Snapshots and copies that were made before still rest on the files.
+            repeated.
+        leave_others: Keep them even if snapshots, clones or other arrays need the same files.
         jobs: How many parts to fetch at once.
         progress: Show a progress bar.
 
     Raises:
         RangeLost: Files have changed or are gone. It names each, and comes once the others have
             been fetched or kept. Its type and attributes are those of the first.
+        ValueError: With `keep`, something else needs the files too. Nothing has been changed.
+        Unavailable: With `keep`, something has come to rest on files meanwhile.
     """
     if jobs < 1:
         raise ValueError(f"jobs must be 1 or more, not {jobs}")
@@ -55,6 +67,15 @@ def stage(
     if not (found.arrays or found.groups):
         raise NotFound(f"there is no array or group {name!r}")
     arrays = [Array(pool, it) for it in found.arrays if it.external_bytes]
+    if not keep:
+        return _stage(name, arrays, False, jobs, progress)
+    with releasing(pool, name, leave_others=leave_others):
+        kept = _stage(name, arrays, True, jobs, progress)
+        last_look(pool, name, {it._id for it in arrays})
+    return kept
+
+
+def _stage(name: str, arrays: list[Array], keep: bool, jobs: int, progress: bool) -> Staged:
     total, work = sum(it.nbytes for it in arrays), _keep if keep else _fetch
     parts, sums = _parts(arrays, _KEPT_BYTES if keep else _STAGED_BYTES), np.zeros(2, np.int64)
     faults, lost_bytes = dict[str, RangeLost](), 0
@@ -91,20 +112,10 @@ def _whole(array: Array) -> _Box:
     return (slice(None),) * len(array.shape)
 
 
-def resting_bytes(array: Array, *places: Sequence[str]) -> list[int]:
-    """For each list of files or folders, how many bytes rest on those. An empty one is all files.
-
-    The counts are of one version. Each path is an URL, or is absolute and has no link.
-    """
-    with array.read(_whole(array)).copying() as reading:
-        native, size = reading._opened().native, math.prod(reading.shapes[0]) * array.dtype.itemsize
-        return [native.stage(0, (0, size), False, each)[0] for each in places]
-
-
-def is_stale(array: Array) -> bool:
+def is_stale(array: Array, box: _Box | None = None) -> bool:
     """Whether a file that it rests on has changed or is gone, whatever the caches have."""
     try:
-        _fetch(array, _whole(array))
+        _fetch(array, _whole(array) if box is None else box)
     except RangeLost as error:
         if not _is_of_a_file(error):
             raise
