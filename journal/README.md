@@ -27,6 +27,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 
 | Entry | The question |
 |---|---|
+| [live-holders](live-holders.md) | Which holders may a commit count, and what does it do about one that is silent? |
 | [format-10](format-10.md) | Which encoding lets stored types grow, what does a commit pay for it, and why is the old state machine kept? |
 | [logs-and-schedules](logs-and-schedules.md) | Who wrote an array, who pays for remembering that, and who takes a scheduled snapshot? |
 | [other-users-in-schedules-logs-and-stores](other-users-in-schedules-logs-and-stores.md) | When may a schedule delete, what may a server take from outside its group, and which steps are commits? |
@@ -255,6 +256,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 |---|---|
 | [CL1](bug-CL1-unsent-bytes.md) | A transaction that went over its views again could never commit |
 | [CL2](bug-CL2-doomed-writers.md) | A writer that could not commit died of SIGBUS |
+| [RKD1](bug-RKD1-dead-holder-counted.md) | A commit was confirmed with a dead holder, and two later losses destroyed it |
+| [RKD3](bug-RKD3-batch-confirmed-unprotected.md) | A batch was confirmed 20 s after a holder died |
 | [CL4](bug-CL4-fork-beside-threads.md) | A child that was forked beside a running thread read old bytes |
 | [CL5](bug-CL5-one-failed-view-at-a-fork.md) | After one failed write, forked workers lost every view |
 | [CL6](bug-CL6-retry-meets-its-own-lock.md) | A retry after a failed end call raised `Deadlock` |

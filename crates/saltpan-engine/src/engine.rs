@@ -6,7 +6,7 @@ use std::time::Duration;
 use saltpan_consensus::{Control, NoAnswer, Timeout};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
-    Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query,
+    Answer, Applied, Command, DrainMode, LockOwner, Maintenance, Query, Unpublished,
 };
 use saltpan_proto::external::{Dependent, Keeper};
 use saltpan_proto::history::{History, MAX_HISTORIES};
@@ -38,6 +38,7 @@ use crate::programs::Programs;
 use crate::shards::{PeerHandler, Sources, peer, rereads};
 use crate::slowness::watch::watch;
 use crate::transaction::attempts::{self, AttemptMember};
+use crate::transaction::live_holders::await_protected;
 use crate::transaction::returning::{self, ReturnedReaders};
 use crate::transaction::unsaved::{self, UnsavedSteps};
 use crate::{
@@ -349,6 +350,11 @@ impl Engine {
     ) -> Result<ArrayId> {
         let Ticket { job, user } = ticket;
         change.check_size()?;
+        if let CatalogChange::Revise { revision, .. } = &change
+            && let Some(hidden) = Unpublished::of(None, Some(revision))
+        {
+            Box::pin(await_protected(&self.0, &hidden, self.0.roster.roll_call.now())).await?;
+        }
         let fresh_id = ArrayId(self.0.host.random());
         let txn = job.id();
         let command = if expected.is_empty() {

@@ -47,6 +47,10 @@ pub enum Bug {
     EarlyWatermark,
     /// The planted release sends its new command before the upgrade is finalized.
     NoGate,
+    /// A commit counts every holder that has a lease, however long it has been silent.
+    TrustedLeases,
+    /// A batch is published although its staged extents have lost holders.
+    TrustedStaging,
 }
 
 #[cfg(feature = "planted")]

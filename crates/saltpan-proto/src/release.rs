@@ -37,6 +37,8 @@ impl fmt::Display for Format {
 /// to the [`NEWEST`] format, and is deleted when that becomes the oldest. CONTRIBUTING.md has the steps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Gate {
+    /// For [`Query::Holders`](crate::directory::Query::Holders), and for calling a holder through another node.
+    HoldersQuery,
     /// For [`Upgrade::Planted`].
     #[cfg(feature = "planted")]
     Planted,

@@ -31,4 +31,4 @@ mod snapshot_deletion;
 mod snapshots;
 pub(crate) mod staging;
 mod upgrades;
-mod validation;
+pub(crate) mod validation;

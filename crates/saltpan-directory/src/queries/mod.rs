@@ -3,6 +3,7 @@
 pub(crate) mod begin;
 mod boxed_pages;
 mod external;
+mod holders;
 mod listings;
 pub(crate) mod loss_report;
 mod pins;
@@ -114,6 +115,7 @@ impl Directory {
                 Answer::Store(self.store_verdict(*writer, *seed, series))
             }
             Query::External { after, name } => self.external_series(*after, name.as_deref()),
+            Query::Holders(query) => Answer::Holders(self.holders_of(query)?),
             Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),
         })

@@ -72,6 +72,7 @@ impl Directory {
                 | Query::Schedules { .. }
                 | Query::Bloated { .. }
                 | Query::Landed { .. }
+                | Query::Holders(_)
                 | Query::Locks { .. },
                 _,
             ) => Version(0),

@@ -159,11 +159,11 @@ impl Protection<'_> {
             self.stale(all.iter().flat_map(Series::sets).flat_map(HolderSet::nodes), incarnations);
         let liveness = self.series.liveness();
         let has_too_few = |series: &Series| {
-            let losses = liveness.wanted_spares(new.is_scratch(series.id)) as u8;
-            series.sets().iter().any(|set| {
-                let serving = set.nodes().filter(|&node| liveness.serves(node));
-                !set.layout.is_protected(losses, serving.map(|node| liveness.domain_of(node)))
-            })
+            let scratch = new.is_scratch(series.id);
+            !series
+                .sets()
+                .iter()
+                .all(|set| liveness.protects(set, scratch, |it| liveness.serves(it)))
         };
         // The record that lists a pack decides its job. If it is no longer listed, its shards are deleted.
         let is_unusable_pack = |series: &Series| {

@@ -2,7 +2,7 @@
 //!
 //! Any node may run a repair, but all of a lost node's repairs read from the same few. So the budget is the
 //! source's. While programs are at work, repair gets its [share](super::repair_share), and all other moves as
-//! little as can be. An extent that has no loss to spare does not yield.
+//! little as can be. An extent that has no loss to spare does not yield, nor one whose publication waits for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,6 +11,7 @@ use saltpan_proto::NodeId;
 use saltpan_proto::directory::Task;
 
 use super::assignments::{Assignments, Target};
+use super::repair::is_awaited;
 use super::repair_share::{FULL_WINDOW, RepairShare};
 use crate::Directory;
 
@@ -40,7 +41,7 @@ pub(super) struct Pacing {
     /// The sources of each task that is out, and how many of those tasks each node has.
     sources: BTreeMap<Target, Vec<NodeId>>,
     loads: BTreeMap<NodeId, usize>,
-    /// The tasks that are out for extents with no loss to spare.
+    /// The tasks that are out for extents that do not yield.
     urgent: BTreeSet<Target>,
 }
 
@@ -91,7 +92,7 @@ impl Pacing {
         };
         let liveness = directory.series.liveness();
         let left = liveness.spares_of(extent);
-        let may_yield = left > 0 || extent.layout.spare == 0;
+        let may_yield = (left > 0 || extent.layout.spare == 0) && !is_awaited(directory, extent.id);
         let most = match purpose {
             _ if !may_yield || now >= self.busy_until => FULL_WINDOW,
             Purpose::Repair => self.share.window(),

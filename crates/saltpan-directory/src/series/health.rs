@@ -45,7 +45,18 @@ impl Liveness {
         set.spares(|node| self.serves(node))
     }
 
-    /// Likewise for one extent.
+    /// Whether the extents on a set could be committed, given which of their holders count.
+    pub fn protects(
+        &self,
+        set: &HolderSet,
+        scratch: bool,
+        counts: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let domains = set.nodes().filter(|&node| counts(node)).map(|node| self.domain_of(node));
+        set.layout.is_protected(self.wanted_spares(scratch) as u8, domains)
+    }
+
+    /// [`Self::spares_left`] for one extent.
     pub fn spares_of(&self, extent: &Extent) -> i16 {
         extent.spares(|node| self.serves(node))
     }

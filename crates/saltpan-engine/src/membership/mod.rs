@@ -11,6 +11,7 @@ pub(crate) mod links;
 pub(crate) mod open_writes;
 mod pin_reports;
 pub(crate) mod pins;
+pub(crate) mod roll_call;
 pub(crate) mod roster;
 mod slow_nodes;
 

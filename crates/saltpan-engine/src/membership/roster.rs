@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::links::Links;
+use super::roll_call::RollCall;
 use super::slow_nodes::SlowNodes;
 use crate::shards::placement::{Candidates, Load};
 use crate::slowness::findings::Findings;
@@ -46,6 +47,7 @@ pub(crate) struct Roster {
     pub waits: Mutex<Waits>,
     pub findings: Mutex<Findings>,
     pub links: Mutex<Links>,
+    pub roll_call: RollCall,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -79,6 +81,7 @@ impl Roster {
             waits: Mutex::default(),
             findings: Mutex::default(),
             links: Mutex::default(),
+            roll_call: RollCall::default(),
         }
     }
 

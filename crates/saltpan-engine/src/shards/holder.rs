@@ -10,7 +10,7 @@ use saltpan_flash::{Durability, PartialPut, StoreError};
 use saltpan_proto::directory::RINGS;
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Payer;
-use saltpan_proto::{NodeId, ShardKey};
+use saltpan_proto::{Incarnation, NodeId, ShardKey};
 use saltpan_runtime::{Buffer, Handler, Message};
 
 use super::forward::forward;
@@ -54,10 +54,9 @@ async fn answer(node: &Arc<Node>, request: Request, body: Bytes) -> Result<Messa
             let _room = node.inbox.redeem(credit);
             put_part(node, (key, len), offset, body).await?
         }
-        Request::Forward(order) => {
-            let incarnation = Box::pin(forward(node, order)).await?;
-            let full_percent = node.roster.load(order.to).full_percent;
-            Reply::Stored { incarnation, full_percent, flash_time: Duration::ZERO }
+        Request::Forward(order) => relayed(node, order.to, Box::pin(forward(node, order)).await?),
+        Request::ConfirmAt { holder, key } => {
+            relayed(node, holder, Box::pin(peer::confirm(node, holder, key)).await?)
         }
         Request::Remake(order) => Reply::Remade(Box::pin(remake(node, &order)).await?),
         Request::Confirm { key } => acknowledge(node, key, Duration::ZERO)?,
@@ -186,6 +185,12 @@ fn acknowledge(node: &Node, key: ShardKey, flash_time: Duration) -> Result<Reply
         return Err(Failure::Absent);
     }
     Ok(Reply::Stored { incarnation, full_percent: full_percent(node), flash_time })
+}
+
+/// Passes another holder's acknowledgement on.
+fn relayed(node: &Node, holder: NodeId, incarnation: Incarnation) -> Reply {
+    let full_percent = node.roster.load(holder).full_percent;
+    Reply::Stored { incarnation, full_percent, flash_time: Duration::ZERO }
 }
 
 fn full_percent(node: &Node) -> u8 {

@@ -19,6 +19,7 @@ use super::picking::Pick;
 use super::referrals::Sharing;
 pub(crate) use crate::calls::SMALL_BYTES;
 use crate::membership::Issued;
+use crate::membership::roll_call::Moment;
 use crate::node::Node;
 
 /// The network notices a silent peer sooner. This catches a live peer whose disk hangs.
@@ -79,6 +80,8 @@ pub(super) enum Request {
     Remake(Remake),
     /// Answered by `Picked` or `Failed`. It takes the `caller`'s share of the drives.
     Pick { picks: Vec<Pick>, caller: Caller },
+    /// From a node that cannot reach the `holder` itself. Answered with that one's answer to a `Confirm`.
+    ConfirmAt { holder: NodeId, key: ShardKey },
 }
 
 impl Request {
@@ -205,7 +208,7 @@ pub(super) async fn put(
     };
     let put = Request::Put { key, synced, credit, payer }.to(holder, shard);
     node.count("shards_sent", 1);
-    let started = node.host.now();
+    let (started, sent_at) = (node.host.now(), node.roster.roll_call.now());
     let (reply, _) = call_into(node, holder, lane, put, None).await?;
     let took = node.host.now() - started;
     node.count("shard_put_us", took.as_micros() as u64);
@@ -215,7 +218,7 @@ pub(super) async fn put(
     {
         node.cache_policy.lock().handle_transfer(took.saturating_sub(flash_time));
     }
-    acknowledgement(node, holder, bytes, reply)
+    acknowledgement(node, (holder, sent_at), bytes, reply)
 }
 
 async fn put_in_parts(
@@ -247,8 +250,9 @@ pub(super) async fn put_part(
     let credit = credit.ok_or(Failure::Unresponsive)?;
     node.count("shards_sent", u64::from(offset == 0));
     let put = Request::PutPart { key, len, offset, credit }.to(holder, part);
+    let sent_at = node.roster.roll_call.now();
     match call_into(node, holder, Lane::Write, put, None).await?.0 {
-        reply if is_last => acknowledgement(node, holder, len, reply).map(Some),
+        reply if is_last => acknowledgement(node, (holder, sent_at), len, reply).map(Some),
         Reply::PartWritten => Ok(None),
         _ => Err(Failure::Unresponsive),
     }
@@ -295,25 +299,39 @@ pub(crate) async fn hand_over(
 }
 
 /// The incarnation in which a node now vouches for a shard.
-pub(super) async fn confirm(
+pub(crate) async fn confirm(
     node: &Node,
     holder: NodeId,
     key: ShardKey,
 ) -> Result<Incarnation, Failure> {
+    let sent_at = node.roster.roll_call.now();
     let (reply, _) = call(node, holder, Lane::Urgent, &Request::Confirm { key }).await?;
-    acknowledgement(node, holder, 0, reply)
+    acknowledgement(node, (holder, sent_at), 0, reply)
+}
+
+/// As [`confirm`], but `via` another node.
+pub(crate) async fn confirm_via(
+    node: &Node,
+    via: NodeId,
+    holder: NodeId,
+    key: ShardKey,
+) -> Option<Incarnation> {
+    let sent_at = node.roster.roll_call.now();
+    let reply = probe(node, via, &Request::ConfirmAt { holder, key }).await?;
+    acknowledgement(node, (holder, sent_at), 0, reply).ok()
 }
 
 /// `bytes` is how much the holder has newly taken.
 fn acknowledgement(
     node: &Node,
-    holder: NodeId,
+    (holder, sent_at): (NodeId, Moment),
     bytes: u64,
     reply: Reply,
 ) -> Result<Incarnation, Failure> {
     let Reply::Stored { incarnation, full_percent, .. } = reply else {
         return Err(Failure::Unresponsive);
     };
+    node.roster.roll_call.note_answer(holder, sent_at, incarnation);
     node.roster.note_stored(holder, bytes, full_percent, node.host.now());
     Ok(incarnation)
 }
@@ -463,8 +481,9 @@ pub(crate) async fn dial_back(node: &Node, peer: NodeId) -> Dialled {
 
 /// Has `source` send a shard on. The caller cannot tell which of the two nodes a failure is due to.
 pub(super) async fn forward(node: &Node, source: NodeId, order: Forward) -> Option<Incarnation> {
+    let sent_at = node.roster.roll_call.now();
     let reply = probe(node, source, &Request::Forward(order)).await?;
-    acknowledgement(node, order.to, order.len, reply).ok()
+    acknowledgement(node, (order.to, sent_at), order.len, reply).ok()
 }
 
 /// Has `maker` carry out an order, and gives each target's answer. With none, any of them may be to blame.
@@ -473,10 +492,14 @@ pub(super) async fn remake(
     maker: NodeId,
     order: Remake,
 ) -> Vec<Result<Incarnation, Failure>> {
-    match probe(node, maker, &Request::Remake(order)).await {
-        Some(Reply::Remade(answers)) => answers,
-        _ => Vec::new(),
+    let (targets, sent_at) = (order.targets.clone(), node.roster.roll_call.now());
+    let Some(Reply::Remade(answers)) = probe(node, maker, &Request::Remake(order)).await else {
+        return Vec::new();
+    };
+    for ((_, holder), answer) in targets.into_iter().zip(&answers) {
+        answer.iter().for_each(|&it| node.roster.roll_call.note_answer(holder, sent_at, it));
     }
+    answers
 }
 
 /// A call whose time and outcome are not held against the peer.

@@ -1,5 +1,6 @@
 //! Commit and abort. A commit is proposed only once every extent is *protected*: enough holders for
-//! `Layout::is_protected` have answered their puts, which they do after the fsync (see `shards/holder.rs`).
+//! `Layout::is_protected` have answered their puts, which they do after the fsync (see `shards/holder.rs`),
+//! and have answered again since the end call began (see `live_holders.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -7,7 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    Answer, Applied, ArrayWrite, Command, Commit, NodeState, Pin, Query, Revised, SeenLength, Stage,
+    Answer, Applied, ArrayWrite, Command, Commit, NodeState, Pin, Query, Revised, SeenLength,
+    Stage, Unpublished,
 };
 use saltpan_proto::planted::Bug;
 use saltpan_proto::share::Limit;
@@ -20,11 +22,13 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::cohort::Peer;
 use super::deferred_lock::{DeferredLock, await_grant};
+use super::live_holders::{await_protected, call, replace_silent, unheard};
 use super::open_extent::OpenExtent;
 use super::packing::{Member, Packed};
 use super::staged::{PIECES_PER_TILE, place_appends, split, weight_in_pieces};
 use super::{Role, Transaction};
 use crate::calls::{Backoff, unexpected};
+use crate::membership::roll_call::Moment;
 use crate::membership::{Job, LowWatermark, Pinned, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node, UNTIL_STOPPED};
 use crate::shards::incarnations_of;
@@ -42,7 +46,7 @@ pub(super) async fn commit(
     revision: Option<Revision>,
     within: Duration,
 ) -> Result<Committed> {
-    let deadline = Instant::now() + within;
+    let (deadline, called_at) = (Instant::now() + within, txn.node.roster.roll_call.now());
     let _committing = txn.outgoing.start_committing();
     if let Some(Err(error)) = revision.as_ref().map(|it| check_revision(txn, it)) {
         abort(txn).await;
@@ -58,6 +62,7 @@ pub(super) async fn commit(
         .map(|revision| Revised { revision, fresh_id: ArrayId(txn.node.host.random()) }.into());
     let mut held = Held {
         txn,
+        called_at,
         low_watermark: None,
         staged: None,
         sent: Sent::Whole,
@@ -109,6 +114,8 @@ fn check_revision(txn: &Transaction, revision: &Revision) -> Result<()> {
 /// What keeps a transaction's extents from being collected while it ends.
 struct Held<'a> {
     txn: &'a Transaction,
+    /// When the end call began.
+    called_at: Moment,
     /// A view that outlives the transaction goes on reading its extents, at the commit's version. This
     /// is taken only once they are protected, which may have to wait for a collection.
     low_watermark: Option<LowWatermark>,
@@ -275,6 +282,10 @@ async fn protect(txn: &Transaction, job: &Job, held: &mut Held<'_>) -> Result<()
     };
     // In this order, or the extents that are held would be sent off too.
     futures::join!(held.packed.pack(packable(txn)), finish);
+    // The holders of the earlier extents are called while the last ones are on their way.
+    if !job.has_lapsed() {
+        futures::try_join!(txn.outgoing.landed(), replace_silent(&txn.outgoing, held.called_at))?;
+    }
     txn.outgoing.landed().await?;
     if !job.has_lapsed() {
         // The directory takes holders that share a failure domain, so it is for the writer to spread them.
@@ -285,7 +296,30 @@ async fn protect(txn: &Transaction, job: &Job, held: &mut Held<'_>) -> Result<()
         }
         Box::pin(txn.outgoing.repair(&|_, _| false)).await?;
     }
-    Ok(())
+    let batch = matches!(txn.role, Role::Batch).then_some(txn.id);
+    let revision = held.revised.as_ref().map(|it| &it.revision);
+    match Unpublished::of(batch, revision).filter(|_| !job.has_lapsed()) {
+        Some(earlier) => Box::pin(await_protected(&txn.node, &earlier, held.called_at)).await,
+        None => Ok(()),
+    }
+}
+
+/// Leaves the transaction's extents and packs only on holders that have answered during its end call.
+async fn hear_holders(txn: &Transaction, held: &mut Held<'_>) -> Result<()> {
+    let (node, since) = (&txn.node, held.called_at);
+    while let holders = unheard(node, held.packed.packs(), since)
+        && !holders.is_empty()
+    {
+        Box::pin(call(node, holders)).await;
+        let silent = unheard(node, held.packed.packs(), since);
+        if !silent.is_empty() {
+            silent.keys().for_each(|&holder| node.roster.suspect(holder, node.host.now()));
+            node.count("commits_unpacked", 1);
+            Box::pin(held.packed.replace()).await;
+            txn.outgoing.landed().await?;
+        }
+    }
+    replace_silent(&txn.outgoing, since).await
 }
 
 async fn protect_and_publish(
@@ -303,6 +337,7 @@ async fn protect_and_publish(
             ));
         }
         if unsent.is_empty() {
+            hear_holders(txn, held).await?;
             unsent = commands(txn, held)?.into_iter().skip(staged_records).collect();
             // A transaction could not give its packs up once it had staged some records.
             if unsent.len() > 1 && unpack(txn, held).await? {

@@ -113,6 +113,13 @@ impl Outgoing {
         repairs.buffer_unordered(self.shared_out()).try_collect().await
     }
 
+    /// Gives up, in every extent that is to be saved, the holders that are `silent`.
+    pub async fn go_round(&self, silent: &(dyn Fn(NodeId) -> bool + Sync)) -> Result<()> {
+        let extents = Vec::from_iter(self.extents().into_iter().filter(|it| it.is_saved()));
+        let repairs = stream::iter(extents).map(|it| async move { it.go_round(silent).await });
+        repairs.buffer_unordered(self.shared_out()).try_collect().await
+    }
+
     /// Gives the stripes that are protected but lack a shard that one back, so that another loss costs nothing.
     async fn restore(&self) {
         let lacks_shard = |it: &Arc<OpenExtent>| it.placed().is_some_and(|it| !it.is_full());

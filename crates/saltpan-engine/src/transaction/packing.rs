@@ -484,7 +484,11 @@ impl Packed {
 
     /// Whether a pack was placed before the pool had its present failure domains, or its third node.
     pub fn has_unspread_pack(&self) -> bool {
-        self.offers.iter().flat_map(|offer| &offer.pack).any(|pack| pack.extent.is_unspread())
+        self.packs().any(OpenExtent::is_unspread)
+    }
+
+    pub fn packs(&self) -> impl Iterator<Item = &OpenExtent> {
+        self.offers.iter().flat_map(|offer| &offer.pack).map(|pack| &*pack.extent)
     }
 
     pub fn is_empty(&self) -> bool {

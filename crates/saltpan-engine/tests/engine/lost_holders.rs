@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use saltpan_engine::{Config, LayoutPolicy, Transaction};
-use saltpan_proto::{Error, ErrorKind, Intent};
+use saltpan_engine::{BeginRequest, Config, LayoutPolicy, Transaction};
+use saltpan_proto::directory::LockOwner;
+use saltpan_proto::{
+    ArraySpec, CatalogChange, Declared, Edit, Error, ErrorKind, Index, Intent, Revision,
+};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
-use crate::pool::{Node, Pool, begin, create, read, total};
+use crate::pool::{Node, Pool, begin, begin_in, create, operator, read, total};
 
 const EXTENT_BYTES: usize = 768 << 10;
 const BYTES: usize = 32 * EXTENT_BYTES;
@@ -26,14 +29,43 @@ fn contents() -> Vec<u8> {
     (0..BYTES).map(|at| (at % 251 + at / 4099) as u8).collect()
 }
 
+fn configure(config: Config) -> Config {
+    Config {
+        layout: LayoutPolicy::Striped,
+        shard_bytes: 128 << 10,
+        least_coded_bytes: 64 << 10,
+        repair_grace: Duration::from_secs(600),
+        ..config
+    }
+}
+
 impl Write {
+    /// The same bytes, staged through node 1 in a batch that node 0 has opened.
+    async fn in_batch(world: World, size: usize) -> Self {
+        let (pool, nodes) = Pool::found(world, size, configure).await;
+        create(&nodes[0].engine, BYTES).await;
+        let (user, owner) = (operator(), LockOwner { pid: 1, thread: 1 });
+        let txn = nodes[0].engine.begin_batch(&user, owner).await.unwrap();
+        let array = nodes[1].engine.array("field").await.unwrap().id;
+        let ranges = vec![Declared { array, intent: Intent::Write(Index(Vec::new())) }];
+        let batch = Some(txn.id());
+        let request = BeginRequest { user, owner, ranges, at: None, batch, may_defer_lock: false };
+        let part = nodes[1].engine.begin(request).await.unwrap();
+        part.write(0, &[(0, &contents())]).await.unwrap();
+        part.commit(WITHIN).await.unwrap();
+        Self { pool, nodes, txn, dead: BTreeSet::new() }
+    }
+
+    /// Stops a holder that has no vote, so that calls to it neither fail nor are answered.
+    fn silence_one(&mut self) -> usize {
+        let holders = (2..self.nodes.len()).filter(|&it| !self.nodes[it].control.role().voter);
+        let victim = holders.max_by_key(|&it| self.nodes[it].store.shard_count()).unwrap();
+        self.nodes[victim].host.pause();
+        self.dead.insert(victim);
+        victim
+    }
+
     async fn on(world: World, size: usize) -> Self {
-        let configure = |config| Config {
-            layout: LayoutPolicy::Striped,
-            shard_bytes: 128 << 10,
-            least_coded_bytes: 64 << 10,
-            ..config
-        };
         let (pool, nodes) = Pool::found(world, size, configure).await;
         create(&nodes[0].engine, BYTES).await;
         let txn = begin(&nodes[0].engine, Intent::Write, 0..BYTES).await.unwrap();
@@ -150,4 +182,102 @@ fn an_end_call_goes_round_a_holder_that_has_fallen_silent_within_a_second() {
             assert!(read(&reader).await.unwrap() == contents());
         });
     }
+}
+
+#[test]
+fn rkd1_a_holder_that_fell_silent_before_the_end_call_is_not_one_of_its_two_losses() {
+    for (size, silent_ms) in [(8, 0), (8, 1000), (12, 1000), (16, 1000)] {
+        World::run(0, async |world| {
+            let mut write = Write::on(world, size).await;
+            let victim = write.silence_one() as u32;
+            sleep(Duration::from_millis(silent_ms)).await;
+            write.commit_and_lose_two().await;
+            let mut shards = write.txn.saved_extents().into_iter().map(|it| it.holders);
+            assert!(shards.all(|it| it.iter().flatten().all(|it| it.node.0 != victim)));
+        });
+    }
+}
+
+#[test]
+fn a_long_write_calls_each_holder_once_and_a_small_one_calls_none() {
+    World::run(0, async |world| {
+        let write = Write::on(world, 8).await;
+        write.txn.commit(WITHIN).await.unwrap();
+        assert_eq!(total(&write.nodes, "holders_called"), 7);
+        let small = begin(&write.nodes[0].engine, Intent::Write, 0..4096).await.unwrap();
+        small.write(0, &[(0, &[1; 4096])]).await.unwrap();
+        small.commit(WITHIN).await.unwrap();
+        assert_eq!(total(&write.nodes, "holders_called"), 7);
+    });
+}
+
+#[test]
+fn rkd3_a_batch_that_has_lost_a_holder_is_protected_again_before_it_is_confirmed() {
+    for (size, silent_s) in [(8, 0), (8, 1), (8, 20), (12, 1), (12, 20)] {
+        World::run(0, async |world| {
+            let mut write = Write::in_batch(world, size).await;
+            write.silence_one();
+            sleep(Duration::from_secs(silent_s)).await;
+            let took = write.commit_and_lose_two().await;
+            assert!(silent_s < 20 || took < Duration::from_secs(1), "repair has waited: {took:?}");
+        });
+    }
+}
+
+#[test]
+fn a_batch_is_not_held_back_by_a_holder_that_it_can_spare_or_that_only_its_opener_cannot_reach() {
+    for (size, is_cut) in [(16, false), (8, true)] {
+        World::run(0, async |world| {
+            let mut write = Write::in_batch(world, size).await;
+            if is_cut {
+                write.pool.cut(0, 7);
+            } else {
+                write.silence_one();
+            }
+            let called = Instant::now();
+            write.txn.commit(WITHIN).await.unwrap();
+            assert!(called.elapsed() < Duration::from_secs(1), "{:?}", called.elapsed());
+        });
+    }
+}
+
+#[test]
+fn a_batch_that_cannot_be_protected_again_in_time_is_refused_in_time() {
+    World::run(0, async |world| {
+        let mut write = Write::in_batch(world, 8).await;
+        write.pool.limit_bandwidth(20_000);
+        write.kill(1);
+        let called = Instant::now();
+        let ended = write.txn.commit(WITHIN).await;
+        assert!(matches!(ended, Err(Error { kind: ErrorKind::Refused, .. })), "{ended:?}");
+        assert!(called.elapsed() <= WITHIN);
+    });
+}
+
+/// That is how a dataset is written.
+#[test]
+fn a_hidden_array_that_has_lost_a_holder_is_protected_again_before_it_gets_its_name() {
+    World::run(0, async |world| {
+        let mut write = Write::on(world, 8).await;
+        let (engine, hidden) = (write.nodes[0].engine.clone(), ".staging/import-home/new");
+        let spec = ArraySpec::of_bytes(hidden, &[BYTES as u64]);
+        let revise = |edit| {
+            let (revision, lengths) = (Revision::of([edit]).into(), Vec::new());
+            CatalogChange::Revise { revision, lengths }
+        };
+        let home = Edit::create_group(".staging/import-home", Some(0o700));
+        engine.catalog(&operator(), revise(home)).await.unwrap();
+        let edit = Edit::CreateArray { spec, mode: None };
+        engine.catalog(&operator(), revise(edit)).await.unwrap();
+        let txn = begin_in(hidden, operator(), &engine, Intent::Write, 0..BYTES).await.unwrap();
+        txn.write(0, &[(0, &contents())]).await.unwrap();
+        txn.commit(WITHIN).await.unwrap();
+        write.silence_one();
+
+        engine.catalog(&operator(), revise(Edit::rename(hidden, "shown"))).await.unwrap();
+
+        write.kill(2);
+        let reader = begin_in("shown", operator(), &engine, Intent::Read, 0..BYTES).await.unwrap();
+        assert!(read(&reader).await.unwrap() == contents());
+    });
 }

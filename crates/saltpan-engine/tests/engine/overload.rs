@@ -143,8 +143,8 @@ fn every_commit_of_a_barrier_succeeds_at_an_overloaded_directory() {
     });
 }
 
-/// Writes what takes the network 20 s, and commits.
-fn commit_a_long_write(loses_holder: bool) {
+/// Writes what takes the network 20 s, and commits, `after` losing a holder if that is given.
+fn commit_a_long_write(after: Option<Duration>) -> Result<()> {
     const BYTES: usize = 120 << 20;
     World::run(0, async |world| {
         let (pool, nodes) = Pool::found(world, 5, |it| it).await;
@@ -155,20 +155,30 @@ fn commit_a_long_write(loses_holder: bool) {
             txn.write(0, &[(at, &vec![1; 1 << 20])]).await.unwrap();
         }
         sleep(Duration::from_secs(30)).await;
-        if loses_holder {
+        if let Some(after) = after {
             nodes[4].host.kill();
-            sleep(Duration::from_secs(2)).await;
+            sleep(after).await;
         }
-        txn.commit(Duration::from_secs(10)).await.unwrap();
-    });
+        let (called, within) = (Instant::now(), Duration::from_secs(10));
+        let ended = txn.commit(within).await.map(drop);
+        assert!(called.elapsed() <= within);
+        ended
+    })
 }
 
 #[test]
 fn a_write_that_outlasts_an_end_call_commits() {
-    commit_a_long_write(false);
+    commit_a_long_write(None).unwrap();
 }
 
 #[test]
-fn so_it_does_if_it_loses_a_holder_just_before_its_end() {
-    commit_a_long_write(true);
+fn so_it_does_if_it_has_lost_a_holder_whose_shards_have_been_made_again() {
+    commit_a_long_write(Some(Duration::from_secs(180))).unwrap();
+}
+
+/// To cut it anew for four nodes takes the network 30 s, and without that it would survive only one more loss.
+#[test]
+fn it_is_refused_in_time_if_it_loses_a_holder_just_before_its_end() {
+    let ended = commit_a_long_write(Some(Duration::from_secs(2)));
+    assert!(matches!(ended, Err(Error { kind: ErrorKind::Refused, .. })), "{ended:?}");
 }

@@ -13,6 +13,7 @@ mod query;
 mod requesters;
 mod rings;
 mod slowness;
+mod unpublished;
 
 pub use command::{
     Applied, Archival, ArrayWrite, Command, Commit, LockOwner, LockRequest, Maintenance, Remap,
@@ -34,3 +35,4 @@ pub use query::{
 };
 pub use rings::{Home, RINGS, Rings};
 pub use slowness::{Finding, PeerReport, Slowness};
+pub use unpublished::{HoldersCursor, HoldersPage, HoldersQuery, Unpublished};

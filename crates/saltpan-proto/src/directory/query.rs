@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::LockOwner;
-use super::{Coding, Membership, Pin};
+use super::{Coding, HoldersPage, HoldersQuery, Membership, Pin};
 use crate::external::Dependent;
 use crate::history::History;
 use crate::schedule::{ScheduleInfo, ScheduleKey};
@@ -114,6 +114,8 @@ pub enum Query {
         #[serde(default)]
         name: Option<String>,
     },
+    /// A page of the holders of bytes that are about to be published.
+    Holders(HoldersQuery),
 }
 
 /// The answer to a [`Query`].
@@ -168,6 +170,7 @@ pub enum Answer {
         series: Vec<(Arc<Series>, Dependent)>,
         last: Option<SeriesId>,
     },
+    Holders(HoldersPage),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

@@ -163,6 +163,11 @@ impl OpenExtent {
         self.id
     }
 
+    /// Whether it is to survive losses, unlike a scratch array's.
+    pub fn is_saved(&self) -> bool {
+        self.protection == Protection::Saved
+    }
+
     /// Whether it goes to this node's flash, where no commit can free it.
     pub fn is_spilled(&self) -> bool {
         self.txn.id.is_read_only()

@@ -43,6 +43,24 @@ impl OpenExtent {
         self.top_up(placed, location, nodes, KEEP_TRYING_FOR).await
     }
 
+    /// Gives up the holders that are `silent` by the time that it has its turn. Unlike those that it
+    /// [leaves](Self::leave), they are still a last resort for its shards.
+    pub async fn go_round(&self, silent: impl Fn(NodeId) -> bool) -> Result<()> {
+        let _turn = self.repairing.lock().await;
+        let (Some((mut placed, location)), node) = (self.located(), &self.txn.node) else {
+            return Ok(());
+        };
+        let given_up =
+            Vec::from_iter(placed.extent.shards().map(|it| it.0).filter(|&it| silent(it)));
+        if given_up.is_empty() {
+            return Ok(());
+        }
+        node.count("silent_holders_replaced", given_up.len() as u64);
+        given_up.iter().for_each(|&holder| node.roster.suspect(holder, node.host.now()));
+        placed.vacate(|holder| given_up.contains(&holder));
+        self.top_up(placed, location, &[], KEEP_TRYING_FOR).await
+    }
+
     /// Gives a stripe back the shard that it can spare, if a node can take that. No commit needs this.
     pub async fn restore(&self) {
         let _turn = self.repairing.lock().await;
