@@ -68,6 +68,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [directory-scale](directory-scale.md) | Does one directory carry 60 TB and 512 nodes? |
 | [returning-voters](returning-voters.md) | How does a voter come back, when its disk may be old? |
 | [batches](batches.md) | How do 1,000 parts appear at one version, if each log entry may do only so much? |
+| [each-steps-own-version](each-steps-own-version.md) | What does a step between two saves read, and what keeps that version? |
 | [unsaved-steps](unsaved-steps.md) | Where do steps live that are not saved, and how do their ranks take turns with no log entry? |
 | [thin-selections](thin-selections.md) | Why did a point's series move 100 MB, and who decodes its frames now? |
 | [xarray-cliffs](xarray-cliffs.md) | Why did flox never finish, and Dask spill many times its variable? |
@@ -773,6 +774,21 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [AVT1](bug-AVT1-a-repeated-id-released-an-old-store.md) | A store that was the only copy was deleted once its writer's id was drawn again |
 | [AVT2](bug-AVT2-overwrite-through-a-bind-mount.md) | `export --overwrite` replaced a file in place that it saw through a bind mount |
 | [AVT3](bug-AVT3-overwrite-refused-after-a-delete.md) | An overwrite was refused just after the dataset on that file was deleted |
+| [K113](bug-K113-step-missed-a-commit.md) | With `save_every`, a step missed a commit that had returned, and overwrote it |
+| [STP1](bug-STP1-step-read-part-of-a-commit.md) | With `save_every`, a step read part of another program's commit |
+| [SIB1](bug-SIB1-step-missed-its-jobs-own-write.md) | With `save_every`, steps missed what their job had written or made in `repeatable()` |
+| [STP10](bug-STP10-write-of-the-last-row-between-saves.md) | With `save_every`, a write of `[-1:]` went to an older row after an append |
+| [EXT8](bug-EXT8-appended-at-between-saves.md) | With `save_every`, `appended_at` counted from the last save |
+| [STP5](bug-STP5-snapshot-between-saves.md) | A job's snapshot or dataset from between two saves showed the last save |
+| [SIB2](bug-SIB2-rename-published-unsaved-steps.md) | A job published an array without its unsaved writes, by a rename |
+| [STP7](bug-STP7-write-waited-for-its-own-job.md) | With `save_every`, a rank waited for ever for its own job's lock |
+| [K114](bug-K114-standing-worker-read-the-last-save.md) | With `save_every`, a standing Dask cluster's worker read the last save |
+| [STP6](bug-STP6-overwritten-steps-filled-the-flash.md) | With `save_every`, every step's copy of a field was kept |
+| [STP3](bug-STP3-appends-between-saves.md) | With `save_every`, appends filled the directory |
+| [STP16](bug-STP16-step-refused-for-earlier-ranges.md) | With `save_every`, a step was refused instead of saving early |
+| [STP14](bug-STP14-log-between-saves.md) | With `save_every`, the log got rank 0 killed for memory |
+| [STP4](bug-STP4-strides-over-tiles-between-saves.md) | With `save_every`, an update with steps over tiles could not be saved |
+| [K134](bug-K134-deadlock-between-claims.md) | With `save_every`, ranks that waited for each other got no `Deadlock` |
 | [AVT4](bug-AVT4-copies-lacked-unsaved-rows.md) | Between saves, a clone, export or backup lacked the rows that unsaved steps had appended |
 | [AVT5](bug-AVT5-a-lost-index-stops-overwrites.md) | A lost index stops every overwrite under an archive (open) |
 | [AVT6](bug-AVT6-no-note-of-a-kept-store.md) | For a day after a rebuild, nothing named the store that it lacked |

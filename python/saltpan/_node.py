@@ -6,7 +6,7 @@ import contextlib
 import grp
 import pwd
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from datetime import UTC, datetime
 from types import SimpleNamespace
 from typing import Any, ClassVar, Generic, TypeVar, cast
@@ -16,6 +16,7 @@ from saltpan._access import checked_mode
 from saltpan._client import Client
 from saltpan._revision import Revision
 from saltpan._submitted import keep_while_submitted
+from saltpan._unsaved import NOTHING_MISSED, Missed
 from saltpan.attributes import Attributes, Edit, note_changes
 from saltpan.errors import Conflict, NotFound
 
@@ -28,21 +29,15 @@ class Pin:
     Attributes:
         place: After how many loops a job took it, if a restart must find the same bytes in it.
         nodes: Its arrays and groups by name, if it has a place.
-        lengthened: The ids of the arrays to which the job's unsaved steps had appended by then.
-        appended: The same, even if a repeatable block allows their lengths. None may be copied.
+        missed: What it lacks of the job's unsaved steps.
     """
 
     def __init__(
-        self,
-        version: int,
-        held: _native.Pin | None = None,
-        lengthened: Iterable[int] = (),
-        appended: Iterable[int] = (),
+        self, version: int, held: _native.Pin | None = None, missed: Missed = NOTHING_MISSED
     ) -> None:
         self.version = version
         self.held = held
-        self.lengthened = tuple(lengthened)
-        self.appended = frozenset(appended)
+        self.missed = missed
         self.place = _native.note_pin(version) if held else None
         self.nodes: dict[str, _native.ArrayInfo | _native.GroupInfo] = {}
 
@@ -55,15 +50,15 @@ class Pin:
     def __reduce__(self) -> tuple[Any, ...]:
         if self.held:
             keep_while_submitted(self)
-        return _kept_elsewhere, (self.version, self.place, self.lengthened)
+        return _kept_elsewhere, (self.version, self.place, self.missed)
 
 
 watched_pins: weakref.WeakSet[Pin] = weakref.WeakSet()
 
 
-def _kept_elsewhere(version: int, place: int | None = None, lengthened: Iterable[int] = ()) -> Pin:
+def _kept_elsewhere(version: int, place: int | None = None, missed: Missed = NOTHING_MISSED) -> Pin:
     """A copy of a pin, whose reads a job watches as it does the original's."""
-    pin = Pin(version, None, lengthened)
+    pin = Pin(version, None, missed)
     pin.place = place
     if place is not None:
         _native.note_pin(version)

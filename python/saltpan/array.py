@@ -24,9 +24,10 @@ from saltpan._keys import Key, text_of
 from saltpan._node import Node, Pin
 from saltpan._points import Box, Points, VectorIndexer
 from saltpan._revision import Revision
+from saltpan._unsaved import Handed
 from saltpan.account import format_bytes
 from saltpan.attributes import Edit
-from saltpan.errors import Error, NoSpace, NotFound, NotRepeatable, RangeLost, Refused, Unavailable
+from saltpan.errors import Error, NoSpace, NotFound, RangeLost, Refused, Unavailable
 from saltpan.history import Commit
 from saltpan.transaction import Intent, Range, Transaction
 
@@ -59,6 +60,7 @@ class Array(Node[_native.ArrayInfo]):
     """
 
     _KIND, _OPENER = "array", "open"
+    _handed: Handed | None = None
 
     def __init__(self, pool: Client, info: _native.ArrayInfo, pin: Pin | None = None) -> None:
         super().__init__(pool, info, pin)
@@ -78,18 +80,28 @@ class Array(Node[_native.ArrayInfo]):
 
     def _check_length_is_saved(self) -> None:
         """Raises `NotRepeatable` if the length lacks rows of this process's job's unsaved steps."""
-        lengthened = self._pin.lengthened if self._pin else self._client._connection().lengthened()
-        if self._id in lengthened:
+        connection = self._client._connection
+        if self._id in (self._pin.missed.lengths if self._pin else connection().lengthened()):
             _native.refuse_unsaved_length(self.name)
+        if self._handed and self._handed.is_appended:
+            self._check_values_are_saved(None)
 
     def _check_has_all_rows(self) -> None:
-        """Raises `NotRepeatable` if a copy of this snapshot's array would lack such rows."""
-        if self._pin and self._id in self._pin.appended:
-            raise NotRepeatable(
-                f"steps that are not saved yet have appended to {self.name!r}, and a copy would "
-                "lack their rows, as would a comparison; make it in the step after a save, or once "
-                "the loop has ended"
-            )
+        """Raises `NotRepeatable` if a copy of this snapshot's array would lack such steps."""
+        if self._pin:
+            self._pin.missed.check_copy(self._id, self.name)
+
+    def _check_values_are_saved(self, batch: str | None) -> None:
+        """Likewise for a transaction, if the node cannot tell."""
+        if self._pin:
+            self._pin.missed.check_read(self._id, self.name)
+        elif self._handed:
+            self._handed.check(self._client._connection(), self.name, batch)
+
+    def __getstate__(self) -> dict[str, Any]:
+        if self._pin or not _native.is_between_saves():
+            return vars(self)
+        return vars(self) | {"_handed": Handed.now(self._client._connection(), self._id)}
 
     @property
     def size(self) -> int:

@@ -22,6 +22,7 @@ from saltpan._node import Pin
 from saltpan._restarts.listings import note_lookup, note_names
 from saltpan._revision import STAGING_PREFIX as STAGING_PREFIX
 from saltpan._revision import Revision
+from saltpan._unsaved import Missed
 from saltpan.account import Account
 from saltpan.array import Array, check_names_no_axes, checked_dims
 from saltpan.batch import Batch, id_of
@@ -413,8 +414,7 @@ class Pool(Client):
         listing, held = self._connection().pin_tree(name, reach == "around", chooser)
         if not (listing.arrays or listing.groups):
             raise NotFound(f"there are no arrays under {name!r}; see `saltpan ls`")
-        appended = self._connection().appended()
-        pin = Pin(listing.version, held, appended and self._connection().lengthened(), appended)
+        pin = Pin(listing.version, held, Missed.now(self._connection()))
         return Snapshot(self, None, pin, listing)
 
     def create_snapshot(self, name: str, prefix: str = "") -> Snapshot:

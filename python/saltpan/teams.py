@@ -195,13 +195,14 @@ class Team:
         the loop in any other way aborts the step, and the job then fails. In a notebook or at a
         prompt, a team of one goes on instead, with the state that it had at the last save.
 
-        The steps between two saves are one batch. They see no array that is newer than the last
-        save, and not the length of one that they have appended to. A worker that is given
-        `Step.batch` must then run on a node that has a rank. Any other process that no rank has
-        started, such as a worker of a standing Dask cluster, sees the last save. Two ranks that
-        each have a range open, and begin the other's, wait until their `timeout`. A step saves
-        early once the ranges that were written since the last save number more than 32 for each MiB
-        of a node's memory.
+        Each step reads the pool as it was when that step began, under the job's own earlier writes.
+        The steps between two saves commit together, and keep their locks until then. A call of the
+        job's that would miss them raises `NotRepeatable`, as does the length of an array that they
+        have appended to. A worker that is given `Step.batch` must run on a node that has a rank. A
+        process that no rank has started, and that opens an array by name, sees the last save. A
+        step saves early once the ranges that were written or appended since the last save number
+        more than 32 for each MiB of a node's memory, or their overwritten bytes or the log grow
+        large.
 
         Args:
             count: The number of steps.

@@ -321,6 +321,9 @@ class Transaction(_native.Scope, Generic[Views_co]):
         if self._open is None:
             self._begun, self._result = None, result
         connection = self._pool._connection()
+        for declared in self._ranges:
+            if check := getattr(declared.array, "_check_values_are_saved", None):
+                check(self._batch)
         at = next(iter(versions), None)
         pins = (getattr(declared.array, "_pin", None) for declared in self._ranges)
         place = at and min((it.place for it in pins if it and it.place is not None), default=None)

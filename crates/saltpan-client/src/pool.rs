@@ -9,7 +9,7 @@ use saltpan_proto::directory::DrainMode;
 use saltpan_proto::local::{BlockGrid, Call, Reply};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed};
 use saltpan_proto::status::{LockCursor, LockStatus};
-use saltpan_proto::team::{Leave, Standing, TeamCall, TeamReply};
+use saltpan_proto::team::{Missed, TeamCall, TeamReply};
 use saltpan_proto::{ArrayListing, Reason};
 
 use crate::complaints::Complaint;
@@ -306,20 +306,27 @@ impl Pool {
     /// The arrays whose newest lengths this process must not use: unsaved steps of its job have appended
     /// to them. Whoever gives the program such a length fails with [`saltpan_proto::team::unsaved_length`].
     pub fn lengthened(&self) -> Result<BTreeSet<ArrayId>> {
-        self.lengthened_for(crate::guard::standing())
-    }
-
-    /// Those that it must not copy. They are the same, but a repeatable block gives no leave.
-    #[doc(hidden)]
-    pub fn appended(&self) -> Result<BTreeSet<ArrayId>> {
-        let standing = crate::guard::standing();
-        let leave = if standing.leave == Leave::All { Leave::All } else { Leave::Nothing };
-        self.lengthened_for(Standing { leave, ..standing })
-    }
-
-    fn lengthened_for(&self, standing: Standing) -> Result<BTreeSet<ArrayId>> {
-        match self.call(Call::Team(TeamCall::Lengthened(standing)))? {
+        match self.call(Call::Team(TeamCall::Lengthened(crate::guard::standing())))? {
             Reply::Team(TeamReply::Lengthened(arrays)) => Ok(arrays),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// What the pool lacks of the unsaved steps of this process's jobs. A repeatable block gives no leave.
+    #[doc(hidden)]
+    pub fn missed(&self) -> Result<Vec<Missed>> {
+        match self.call(Call::Team(TeamCall::Missed(crate::guard::standing())))? {
+            Reply::Team(TeamReply::Missed(missed)) => Ok(missed),
+            other => Err(unexpected(&other)),
+        }
+    }
+
+    /// See [`TeamCall::WouldMiss`].
+    #[doc(hidden)]
+    pub fn would_miss(&self, save: TxnId, batch: Option<TxnId>) -> Result<bool> {
+        let standing = crate::guard::standing();
+        match self.call(Call::Team(TeamCall::WouldMiss { save, batch, standing }))? {
+            Reply::Team(TeamReply::WouldMiss(would)) => Ok(would),
             other => Err(unexpected(&other)),
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use saltpan_consensus::{Control, NoAnswer, Timeout};
 use saltpan_flash::ShardStore;
 use saltpan_proto::directory::{
@@ -31,7 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::external::StagingHandler;
 use crate::maintenance::collect_stores::collect_for_ever;
-use crate::maintenance::{drain_room, flatten};
+use crate::maintenance::drain_room;
 use crate::membership::{Issued, Job, dial_back, keep_lease, links, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
@@ -226,9 +227,8 @@ impl Engine {
         let _admitted = attempts::admit(&self.0, request.owner.pid).await?;
         let leave_queue_at = lock_wait.and_then(|wait| Instant::now().checked_add(wait));
         if let Some(step) = request.batch.filter(|it| it.is_unsaved()) {
-            return Box::pin(unsaved::begin(&self.0, step, request, leave_queue_at)).await;
+            return unsaved::begin(&self.0, step, request, leave_queue_at).boxed().await;
         }
-        let locks: Vec<_> = request.ranges.iter().map(|range| range.intent.locks()).collect();
         let reads = request.ranges.iter().any(|range| !range.intent.writes());
         let owner = request.owner;
         let announced = reads.then(|| returning::announce_reader(&self.0)).flatten();
@@ -236,14 +236,7 @@ impl Engine {
         if let Some(announced) = announced {
             announced.await;
         }
-        transaction.wait_for_turn(owner, leave_queue_at).await;
-        for (range, _) in transaction.ranges().iter().zip(locks).filter(|&(_, locks)| locks) {
-            if flatten::has_many_runs(range)
-                && let Err(error) = Box::pin(flatten::flatten(&self.0, range)).await
-            {
-                tracing::debug!(%error, "tiles under a range with steps were not all rewritten");
-            }
-        }
+        transaction.prepare_to_write(owner, leave_queue_at).await;
         Ok(transaction)
     }
 
@@ -537,6 +530,14 @@ impl Engine {
             self.0.ask(Query::Accepted { uid: user.uid }).await?;
         }
         unpack!(answer?, Applied::Outcome(outcome) => outcome)
+    }
+
+    /// Whether a transaction may still commit. Unlike [`Self::outcome`], asking changes nothing.
+    pub async fn is_undecided(&self, txn: TxnId) -> Result<bool> {
+        match self.0.ask(Query::Outcome { txn }).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
+            answer => Ok(matches!(answer?, Answer::Pending)),
+        }
     }
 
     /// Ids can be guessed, and only a transaction's own node knows whose it is. Silence proves

@@ -39,5 +39,5 @@ pub use shards::{Encoded, Sources, Urgency};
 pub use transaction::attempts::AttemptMember;
 pub use transaction::{
     Archiving, BeginRequest, CachedBlocks, Fetched, Handover, MemoryWrite, Outline, PinRequest,
-    Plan, Planning, Transaction, Unclaimed, UnsavedSteps, WrittenBlock,
+    Plan, Planning, Transaction, Unclaimed, UnsavedSteps, WrittenBlock, depends_on_length,
 };

@@ -39,6 +39,8 @@ impl fmt::Display for Format {
 pub enum Gate {
     /// For [`Query::Holders`](crate::directory::Query::Holders), and for calling a holder through another node.
     HoldersQuery,
+    /// Each of a job's unsaved steps reads a version of its own, and their parts report their waits.
+    UnsavedSteps,
     /// For [`Upgrade::Planted`].
     #[cfg(feature = "planted")]
     Planted,

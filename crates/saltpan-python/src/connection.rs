@@ -1,5 +1,6 @@
 //! One connection to a node.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use pyo3::prelude::*;
@@ -13,6 +14,7 @@ use crate::pin::{Pin, pin_tree};
 use crate::transaction::{AxisArg, RangeArg, Transaction, index};
 
 type Accesses = Vec<(u32, u32, u16)>;
+type Ids = Vec<u64>;
 
 /// A connection to a node. It does not survive a fork.
 #[pyclass(frozen, module = "saltpan._native")]
@@ -98,8 +100,15 @@ impl Connection {
         waiting(py, || self.pool.open(name)).map(Into::into)
     }
 
-    fn appended(&self, py: Python<'_>) -> PyResult<Vec<u64>> {
-        Ok(waiting(py, || self.pool.appended())?.iter().map(|it| it.0).collect())
+    /// For each job, the batch of its save, and the arrays that it has written and appended to.
+    fn missed(&self, py: Python<'_>) -> PyResult<Vec<(String, Ids, Ids)>> {
+        let ids = |arrays: BTreeSet<ArrayId>| Vec::from_iter(arrays.into_iter().map(|it| it.0));
+        let missed = waiting(py, || self.pool.missed())?.into_iter();
+        Ok(missed.map(|it| (it.save.to_string(), ids(it.written), ids(it.appended))).collect())
+    }
+
+    fn would_miss(&self, py: Python<'_>, save: &str, batch: Option<&str>) -> PyResult<bool> {
+        waiting(py, || self.pool.would_miss(save.parse()?, batch.map(str::parse).transpose()?))
     }
 
     fn lengthened(&self, py: Python<'_>) -> PyResult<Vec<u64>> {

@@ -83,6 +83,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(room::room, module)?)?;
     module.add_function(wrap_pyfunction!(team::set_repeatable, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_length_read, module)?)?;
+    module.add_function(wrap_pyfunction!(team::is_between_saves, module)?)?;
     module.add_function(wrap_pyfunction!(team::refuse_unsaved_length, module)?)?;
     module.add_function(wrap_pyfunction!(team::admit_key_read, module)?)?;
     module.add_function(wrap_pyfunction!(team::note_key_change, module)?)?;

@@ -176,6 +176,12 @@ pub fn admit_length_read(
     finishing(py, || team::admit_length_read((ArrayId(array), name), rows, pin))
 }
 
+/// Whether this process knows that its job has a step open between two saves.
+#[pyfunction]
+pub fn is_between_saves() -> bool {
+    team::is_between_saves()
+}
+
 /// Raises, for an array that `Connection.lengthened` has named.
 #[pyfunction]
 pub fn refuse_unsaved_length(py: Python<'_>, name: &str) -> PyResult<()> {

@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use saltpan_engine::{BeginRequest, Transaction, UnsavedSteps, Urgency};
 use saltpan_proto::directory::LockOwner;
+use saltpan_proto::team::StepNews;
 use saltpan_proto::{
     ArrayId, ArraySpec, Axis, CatalogChange, Declared, Error, ErrorKind, Index, Intent, Result,
     TxnId,
@@ -284,10 +285,15 @@ impl Job {
                 on(node, job.take_step(node.clone(), step, rank))
             };
             try_join_all(hosts.iter().enumerate().map(take)).await?;
-            let said = Result::<Vec<_>>::from_iter(all.0.iter().map(|it| it.end_step(number)))?;
-            all.0.iter().try_for_each(|it| {
-                it.begin_step(said.iter(), is_foreseen && number + 2 == count)
-            })?;
+            let mut news = StepNews::default();
+            all.0.iter().try_for_each(|it| it.end_step(number).map(|it| news.merge(it)))?;
+            let first = nodes.iter().position(|it| it.number == hosts[0].number).unwrap_or(0);
+            let first = all.0[first].clone();
+            news.version =
+                on(&hosts[0], async move { first.fix_next_version(&operator()).await }).await?;
+            all.0
+                .iter()
+                .try_for_each(|it| it.begin_step(&news, is_foreseen && number + 2 == count))?;
             self.count("taken");
             sleep(rng.millis(0..300)).await;
         }

@@ -70,6 +70,15 @@ fn open_step() -> u64 {
     }
 }
 
+fn unsaved_step() -> Option<TxnId> {
+    Some(TxnId::of_unsaved_step(open_step())).filter(|it| it.is_unsaved())
+}
+
+/// Whether this process, or its rank, has a step open between two saves.
+pub fn is_between_saves() -> bool {
+    unsaved_step().is_some()
+}
+
 fn is_of_step(batch: TxnId) -> bool {
     // A worker on another machine cannot see its rank. There, any batch that it is given will do.
     let is_apart = || file_log::shown().is_none_or(|it| it.pid.load(SeqCst) == 0);
@@ -454,10 +463,9 @@ impl Guard for JobGuard {
     }
 
     fn standing(&self) -> Standing {
-        let step = Some(TxnId::of_unsaved_step(open_step())).filter(|it| it.is_unsaved());
         let has_leave = is_repeatable() || !is_rank() && environment::is_repeatable();
         let leave = if has_leave { Leave::Lengths } else { Leave::Nothing };
-        Standing { step, is_rank: is_rank(), leave }
+        Standing { step: unsaved_step(), is_rank: is_rank(), leave }
     }
 
     fn is_job(&self) -> bool {

@@ -57,8 +57,8 @@ pub use self::environment::{
 pub use self::file_log::{FileEvent, NEEDS_PRELOAD, follow_files};
 pub use self::guard::{
     admit_attribute_read, admit_key_read, admit_launch, admit_length_read, admit_pinned_read,
-    admit_read, begin_repeatable, end_repeatable, guard_process, note_attribute_change, note_input,
-    note_own_input, note_pin, watches_inputs,
+    admit_read, begin_repeatable, end_repeatable, guard_process, is_between_saves,
+    note_attribute_change, note_input, note_own_input, note_pin, watches_inputs,
 };
 pub use self::input_files::{forget_input_files, note_input_files};
 pub use self::inputs::{Pinned, set_pinned};

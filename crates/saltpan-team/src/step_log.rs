@@ -6,6 +6,8 @@ use saltpan_client::{ArrayId, Error, Pool, Result, TxnId};
 
 /// The most that one rank may log in one step.
 pub(crate) const MAX_STEP_BYTES: usize = 1 << 20;
+/// About the memory that a rank's lines of one step take beside their text.
+pub(crate) const ENTRY_BYTES: usize = 64;
 const LENGTH_BYTES: u64 = 8;
 const PIECE_BYTES: u64 = 1 << 20;
 

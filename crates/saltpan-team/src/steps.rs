@@ -102,6 +102,8 @@ pub(crate) struct Steps {
     /// This rank's lines since the last save, by step, and the length of all that are committed.
     log: BTreeMap<u64, String>,
     log_bytes: u64,
+    /// About the memory that this rank's lines take.
+    unsaved_log_bytes: usize,
     is_restartable: bool,
     /// With `--restart-every`: how many more steps this attempt may commit.
     steps_left: Option<u64>,
@@ -140,6 +142,7 @@ impl Steps {
             warned: BTreeSet::new(),
             log: BTreeMap::new(),
             log_bytes: 0,
+            unsaved_log_bytes: 0,
             is_restartable: environment::may_restart(),
             steps_left: environment::restart_every(),
             progress: Progress::default(),
@@ -283,6 +286,8 @@ impl Steps {
             let problem = "a rank may log 1 MiB in a step; keep larger things in an array";
             return Err(Error::bad_value(problem));
         }
+        self.unsaved_log_bytes +=
+            text.len() + if log.is_empty() { step_log::ENTRY_BYTES } else { 1 };
         log.extend([text, "\n"]);
         Ok(())
     }
@@ -448,8 +453,8 @@ impl Steps {
         }
         let may_move = self.may_move() && !self.verdict.forbids_restart;
         let of_loop = (self.save_every, self.count);
-        let passed =
-            self.interval.as_mut().map(|it| it.pass(channel, (open, finishes), of_loop, may_move));
+        let ended = (open, finishes, self.unsaved_log_bytes);
+        let passed = self.interval.as_mut().map(|it| it.pass(channel, ended, of_loop, may_move));
         let next = passed.transpose().map_err(|error| self.fail_step(channel, error))?.flatten();
         if let Some(step) = next {
             self.position = Position::Open(step);
@@ -505,6 +510,7 @@ impl Steps {
             self.entered_state.clear();
         }
         (self.verdict, self.interval) = (verdict, Interval::of(verdict));
+        self.unsaved_log_bytes = 0;
         let number = self.progress.steps;
         let unsaved = self.interval.as_ref().map(|it| it.step(number, false));
         let step = unsaved.or(verdict.batch.map(|batch| Step { number, batch, saves: true }));

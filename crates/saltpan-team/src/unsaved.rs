@@ -12,6 +12,11 @@ use saltpan_proto::team::{Pass, Verdict};
 use crate::channel::Channel;
 use crate::step::Step;
 
+/// Rank 0 gathers all lines at the save, in memory that cannot spill. So a rank asks for one once it has logged
+/// its share of the first of these, or else the second.
+const LOG_BYTES_OF_TEAM: usize = 4 << 20;
+const LOG_BYTES_OF_RANK: usize = 1 << 10;
+
 /// Which of a loop's steps are saved, besides the last and one that a drain asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum SaveEvery {
@@ -76,15 +81,16 @@ impl Interval {
     pub fn pass(
         &mut self,
         channel: &mut Channel,
-        (open, finishes): (Step, bool),
+        (open, finishes, log_bytes): (Step, bool, usize),
         (every, count): (SaveEvery, u64),
         may_move: bool,
     ) -> Result<Option<Step>> {
         let pass =
             Pass { step: self.passed, next_saves: every.saves(open.number + 1, count), may_move };
         let is_due = matches!(every, SaveEvery::Time(period) if self.began.elapsed() >= period);
-        let words =
-            [finishes.then_some(Pass::FINISH), (is_due && channel.rank == 0).then_some(Pass::SAVE)];
+        let most_log_bytes = (LOG_BYTES_OF_TEAM / channel.size as usize).max(LOG_BYTES_OF_RANK);
+        let wants_save = (is_due && channel.rank == 0) || log_bytes > most_log_bytes;
+        let words = [finishes.then_some(Pass::FINISH), wants_save.then_some(Pass::SAVE)];
         let result = channel.pass(pass, &Vec::from_iter(words.into_iter().flatten()))?;
         if let Some(failure) = result.news.failure {
             return Err(*failure);

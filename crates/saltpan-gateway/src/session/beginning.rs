@@ -8,7 +8,6 @@ use futures::{FutureExt, future};
 use saltpan_engine::{BeginRequest, Transaction};
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Claim, Handle, Hints, ReadRange, Reply};
-use saltpan_proto::team::Standing;
 use saltpan_proto::{Declared, Intent, Reason, Result, TxnId, Version, check_ranges};
 
 use super::range::{OpenRange, RangeUse};
@@ -24,7 +23,7 @@ pub(super) fn begin(
     handle: Handle,
     ranges: Vec<(Declared, Hints)>,
     (at, batch, may_defer_lock): (Option<Version>, Option<TxnId>, bool),
-    (thread, standing): (u64, Standing),
+    (thread, steps): (u64, OwnSteps),
     lock_wait_ms: Option<u64>,
 ) -> Result<Work> {
     // First, since a call that can never succeed must not be told to wait for room.
@@ -50,14 +49,15 @@ pub(super) fn begin(
     let abandoned = session.transactions.after_abandoned();
     let work = async move {
         abandoned.await;
-        let caller = (session.user.uid, &session.caller);
-        let steps = OwnSteps::find(&session.gateway.teams, caller, standing, batch);
         let checked = (!steps.is_empty()).then(|| read.clone());
         if let Some(request) = &checked {
-            Box::pin(steps.check_bytes(request)).await?;
+            Box::pin(steps.check_begin(request)).await?;
         }
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
-        let txn = session.gateway.engine.begin_within(read, lock_wait).await?;
+        let txn = match (session.gateway.engine.begin_within(read, lock_wait).await, &checked) {
+            (Err(error), Some(request)) => return Err(steps.explain(request, error)),
+            (begun, _) => begun?,
+        };
         if let Some(Err(error)) = checked.map(|it| steps.check_lengths(&it, txn.ranges())) {
             Box::pin(txn.abort()).await;
             return Err(error);

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt, future};
+use saltpan_engine::BeginRequest;
+use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::{Call, HeapClaim, Need, Reply};
-use saltpan_proto::{ArrayId, Error, Index, Reason, Result, Version};
+use saltpan_proto::{ArrayId, Declared, Error, Index, Intent, Reason, Result, Version};
 use tokio_util::sync::CancellationToken;
 
 use super::reading::Wish;
@@ -67,14 +69,16 @@ pub(super) fn start(
         Call::Commit { .. } | Call::CommitRevised { .. } => Some(&session.account.ends),
         _ => None,
     };
+    let steps =
+        OwnSteps::of_call(&session.gateway.teams, (session.user.uid, &session.caller), &call);
     let started = match call {
-        Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock, standing } => {
+        Call::Begin { txn, ranges, at, timeout_ms, thread, batch, may_defer_lock, .. } => {
             beginning::begin(
                 shared,
                 txn,
                 ranges,
                 (at, batch, may_defer_lock),
-                (thread, standing),
+                (thread, steps),
                 timeout_ms,
             )
         }
@@ -120,22 +124,25 @@ pub(super) fn start(
         Call::Commit { txn, within_ms } => {
             writing::commit(&shared, txn, None, Duration::from_millis(within_ms))
         }
-        Call::CommitRevised { txn, within_ms, revision } => {
-            writing::commit(&shared, txn, Some(*revision), Duration::from_millis(within_ms))
-        }
+        Call::CommitRevised { txn, within_ms, revision } => writing::commit(
+            &shared,
+            txn,
+            Some((*revision, steps)),
+            Duration::from_millis(within_ms),
+        ),
         Call::Foresee { txn, stored_bytes } => writing::foresee(&shared, txn, stored_bytes),
         Call::Abort { txn } => writing::abort(&shared, txn),
         Call::GiveUp { txn } => writing::give_up(&shared, txn),
         Call::Salvage { range, saved, slot } => writing::salvage(shared, range, saved, slot),
         Call::WaitForChange { array, index, since, timeout_ms } => {
-            Ok(wait_for_change(shared, array, index, since, timeout_ms))
+            Ok(wait_for_change(shared, (array, index), since, timeout_ms, steps))
         }
         Call::ClaimHeap(claim) => Ok(claim_heap(shared, claim).boxed()),
         Call::ReserveCopies { bytes } => {
             let is_granted = session.attachment.reserve_copies(bytes);
             Ok(future::ready(Ok(if is_granted { Reply::Done } else { Reply::Declined })).boxed())
         }
-        call => Ok(ask_engine(shared, call).boxed()),
+        call => Ok(ask_engine(shared, call, steps).boxed()),
     };
     let mut work = started.unwrap_or_else(|error| future::ready(Err(error)).boxed());
     if let Some(timer) = timer {
@@ -175,13 +182,24 @@ async fn claim_heap(session: Arc<Session>, claim: HeapClaim) -> Result<Reply> {
 /// Looks once more when the time is up, so that even a timeout of 0 finds what has already changed.
 fn wait_for_change(
     session: Arc<Session>,
-    array: ArrayId,
-    index: Index,
+    (array, index): (ArrayId, Index),
     since: Version,
     timeout_ms: Option<u64>,
+    steps: OwnSteps,
 ) -> Work {
     let work = async move {
         let (engine, user) = (&session.gateway.engine, &session.user);
+        if !steps.is_empty() {
+            let read = BeginRequest {
+                user: user.clone(),
+                owner: LockOwner { pid: session.pid, thread: 0 },
+                ranges: vec![Declared { array, intent: Intent::Read(index.clone()) }],
+                at: None,
+                batch: None,
+                may_defer_lock: false,
+            };
+            Box::pin(steps.check_wait(&read)).await?;
+        }
         let waiting = engine.wait_for_change(user, array, index.clone(), since);
         let Some(timeout_ms) = timeout_ms else { return waiting.await };
         if let Ok(answer) = tokio::time::timeout(Duration::from_millis(timeout_ms), waiting).await {
@@ -195,16 +213,15 @@ fn wait_for_change(
 }
 
 /// The other calls that belong to no transaction.
-async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
+async fn ask_engine(session: Arc<Session>, call: Call, steps: OwnSteps) -> Result<Reply> {
     let (engine, user) = (&session.gateway.engine, &session.user);
     match call {
         Call::Ticket => {
             let charge = session.share.charge(TICKET_BYTES, Term::Long)?;
             Ok(Reply::Ticket(session.tickets.keep(engine.ticket(&session.author()).await?, charge)))
         }
-        Call::Catalog { ticket, change, expected, standing } => {
-            let (ticket, caller) = (session.tickets.take(ticket)?, (user.uid, &session.caller));
-            let steps = OwnSteps::find(&session.gateway.teams, caller, standing, None);
+        Call::Catalog { ticket, change, expected, .. } => {
+            let ticket = session.tickets.take(ticket)?;
             if !steps.is_empty() {
                 Box::pin(steps.check_change(engine, &change)).await?;
             }
@@ -233,6 +250,10 @@ async fn ask_engine(session: Arc<Session>, call: Call) -> Result<Reply> {
         }
         Call::Status => Ok(Reply::Status(engine.status().await)),
         Call::Locks { from } => engine.locks(from).await.map(Reply::Locks),
+        // It may say yes wrongly, and a read that follows is checked.
+        Call::Written { array, .. } if steps.changed(None).contains(&array) => {
+            Ok(Reply::Written(true))
+        }
         Call::Written { array, index } => {
             engine.is_written(user, array, index).await.map(Reply::Written)
         }

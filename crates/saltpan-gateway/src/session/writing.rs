@@ -20,6 +20,7 @@ use super::transaction::OpenTxn;
 use super::unsaved;
 use super::work::Work;
 use crate::account::Metric;
+use crate::teams::OwnSteps;
 
 /// An abort lets earlier stores land, so that the view keeps what it held, but frees the locks
 /// after this long whatever happens.
@@ -258,27 +259,34 @@ pub(super) fn foresee(session: &Session, handle: Handle, stored_bytes: u64) -> R
 pub(super) fn commit(
     session: &Session,
     handle: Handle,
-    revision: Option<Revision>,
+    revision: Option<(Revision, OwnSteps)>,
     within: Duration,
 ) -> Result<Work> {
     let txn = session.transactions.get(handle)?;
     txn.committing.store(true, Ordering::Relaxed);
     let (stored, within) = (after_stores(&txn), within.min(MAX_COMMIT_TIME));
-    let deadline = Instant::now() + within;
+    let (deadline, engine) = (Instant::now() + within, session.gateway.engine.clone());
     let work = async move {
         let _ = timeout(within - RELEASE_RESERVE.min(within / 4), stored).await;
         if !txn.ranges.iter().all(|range| range.write_order.all_fulfilled()) {
             txn.poison(&Error::refused("its bytes could not be written in time"));
         }
-        let committed = match txn.poisoned().cloned() {
+        let mut failure = txn.poisoned().cloned().map(refusal);
+        if let Some((revision, steps)) = revision.as_ref().filter(|it| !it.1.is_empty()) {
+            let checked = timeout_at(deadline, Box::pin(steps.check_revision(&engine, revision)));
+            let late = |_| Err(Error::refused("the directory did not answer in time"));
+            failure = failure.or(checked.await.unwrap_or_else(late).err());
+        }
+        let committed = match failure {
             None => {
+                let revision = revision.map(|(revision, _)| revision);
                 txn.engine
                     .commit_revised(revision, deadline.saturating_duration_since(Instant::now()))
                     .await
             }
             Some(cause) => {
                 let _ = timeout_at(deadline, txn.engine.abort_now()).await;
-                Err(refusal(cause))
+                Err(cause)
             }
         };
         txn.close_ranges(committed.is_ok());

@@ -67,7 +67,7 @@ impl Seat {
                     // The rank asks the next process.
                     std::future::pending::<()>().await;
                 }
-                self.rank(teams)?.0.unsaved.note_rank(caller);
+                self.rank(teams)?.0.unsaved.note_rank(caller, user);
                 Ok(TeamReply::Done)
             }
             TeamCall::Return { team, rank } => {
@@ -75,7 +75,7 @@ impl Seat {
                 let held = teams.find(&checked(uid, team)?);
                 let held = held.filter(|held| seat.is_none() && held.0.welcome_back(rank));
                 let held = held.ok_or(Break::NodeLost(teams.peers.0.node()))?;
-                held.0.unsaved.note_rank(caller);
+                held.0.unsaved.note_rank(caller, user);
                 *seat = Some(Taken { held, rank: Some(rank), kept: share.open() });
                 Ok(TeamReply::Done)
             }
@@ -115,6 +115,14 @@ impl Seat {
             TeamCall::Lengthened(standing) => {
                 let steps = OwnSteps::find(teams, (uid, caller), standing, None);
                 Ok(TeamReply::Lengthened(steps.lengthened(None)))
+            }
+            TeamCall::Missed(standing) => {
+                Ok(TeamReply::Missed(OwnSteps::find(teams, (uid, caller), standing, None).missed()))
+            }
+            TeamCall::WouldMiss { save, batch, standing } => {
+                let is_checked =
+                    OwnSteps::find(teams, (uid, caller), standing, batch).are_saved_by(save);
+                Ok(TeamReply::WouldMiss(!is_checked && teams.peers.0.is_undecided(save).await?))
             }
             TeamCall::Note(note) => Ok(self.rank(teams)?.0.note(note).map(|()| TeamReply::Done)?),
             TeamCall::Follow { team, exited } => {

@@ -31,6 +31,9 @@ const JOIN_PAUSE: Duration = Duration::from_millis(5);
 /// A node that is stopping waits for the open step: for the first of these and twice the team's longest
 /// step, but no longer than the second.
 const STEP_WAIT: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
+/// With unsaved steps it waits for the open one, for the next, which is the first that can be told to save, and
+/// for the save. All since the last save is lost otherwise, so it allows each of those the most.
+const SAVE_WAIT: Duration = STEP_WAIT.1.saturating_mul(3);
 /// It also waits this long for ranks that are about to fetch their table.
 const TABLE_WAIT: Duration = Duration::from_secs(3);
 
@@ -144,9 +147,13 @@ impl Team {
     pub async fn await_step(&self) {
         let _ = self.is_stopping.set(());
         let Notes { verdict, longest_step, .. } = *self.notes.lock();
+        let wait = match verdict.unsaved_from {
+            Some(_) => SAVE_WAIT,
+            None => STEP_WAIT.1.min(STEP_WAIT.0 + 2 * longest_step),
+        };
         if verdict.batch.is_some() {
             tokio::select! {
-                () = sleep(STEP_WAIT.1.min(STEP_WAIT.0 + 2 * longest_step)) => {}
+                () = sleep(wait) => {}
                 _ = self.is_at_rest.wait() => {}
                 _ = self.broken.wait() => {}
             }
@@ -344,7 +351,13 @@ impl Team {
             partial.news.merge(self.unsaved.end_step(pass, self.is_stopping.initialized()));
         }
         let result = match parent {
-            None => Ok(partial.into_result()),
+            None => {
+                let mut result = partial.into_result();
+                if let Op::Pass(_) = op {
+                    self.unsaved.fix_next_version(&mut result).await;
+                }
+                Ok(result)
+            }
             Some(Branch { node, nonce: to }) => {
                 match self.ask(node, &Request::Up { to, from, number, partial }).await {
                     Ok(Response::Result(result)) => Ok(result),

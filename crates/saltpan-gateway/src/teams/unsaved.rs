@@ -1,7 +1,7 @@
 //! A team's unsaved steps on this node, as its rounds drive them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use saltpan_engine::{Engine, UnsavedSteps};
@@ -16,10 +16,13 @@ pub(super) struct Unsaved {
     steps: Mutex<Option<Arc<UnsavedSteps>>>,
     /// The processes of this node's ranks.
     ranks: Mutex<BTreeSet<Kin>>,
+    /// Their user, whose groups decide which arrays a step's version keeps.
+    user: OnceLock<User>,
 }
 
 impl Unsaved {
-    pub fn note_rank(&self, rank: &Caller) {
+    pub fn note_rank(&self, rank: &Caller, user: &User) {
+        self.user.get_or_init(|| user.clone());
         self.ranks.lock().extend(rank.own_names());
     }
 
@@ -55,21 +58,27 @@ impl Unsaved {
 
     /// This node's part of the round that ends a step.
     pub fn end_step(&self, pass: Pass, is_stopping: bool) -> StepNews {
-        match self.get().and_then(|steps| Ok((steps.end_step(pass.step)?, steps.is_crowded()))) {
-            Ok((writes, is_crowded)) => StepNews {
-                writes: Vec::from_iter(Some(writes).filter(|it| !it.is_empty())),
-                wants_save: is_crowded || is_stopping,
-                failure: None,
-            },
+        match self.get().and_then(|steps| steps.end_step(pass.step)) {
+            Ok(news) => StepNews { wants_save: news.wants_save || is_stopping, ..news },
             Err(error) => StepNews { failure: Some(error.into()), ..StepNews::default() },
+        }
+    }
+
+    /// The last part of that round, on the node of rank 0.
+    pub async fn fix_next_version(&self, result: &mut RoundResult) {
+        let user =
+            self.user.get().filter(|_| result.news.failure.is_none() && !Pass::finishes(result));
+        let Some((steps, user)) = self.open().zip(user) else { return };
+        match steps.fix_next_version(user).await {
+            Ok(version) => result.news.version = version,
+            Err(error) => result.news.failure = Some(error.into()),
         }
     }
 
     /// Takes in the result of that round. If this fails, the node takes no part, and fails the next round.
     pub fn begin_step(&self, pass: Pass, result: &RoundResult) {
-        let begin = |steps: Arc<UnsavedSteps>| {
-            steps.begin_step(result.news.writes.iter(), pass.next_saves(result))
-        };
+        let begin =
+            |steps: Arc<UnsavedSteps>| steps.begin_step(&result.news, pass.next_saves(result));
         if result.news.failure.is_some() || self.get().and_then(begin).is_err() {
             self.close();
         }

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::partial::Partial;
-pub use self::unsaved::{Leave, Pass, Standing, StepNews, unsaved_length};
+pub use self::unsaved::{Leave, Missed, Pass, Standing, StepNews, StepVersion, unsaved_length};
 use crate::{ArrayId, Error, NodeId, Reason, Result, TxnId, Version};
 
 /// The most ranks in a team.
@@ -82,6 +82,11 @@ pub enum TeamCall {
     Save,
     /// For any process that is given the newest lengths of arrays. Answers `Lengthened`.
     Lengthened(Standing),
+    /// For any process that takes a nameless snapshot, or hands an array on. Answers `Missed`.
+    Missed(Standing),
+    /// For a process that was handed an array by a job: whether a transaction, perhaps a part of a `batch`,
+    /// would miss the steps of this `save`, with no check by the node. Answers `WouldMiss`.
+    WouldMiss { save: TxnId, batch: Option<TxnId>, standing: Standing },
 }
 
 /// What a rank brings to its node for a round.
@@ -103,6 +108,8 @@ pub enum TeamReply {
     Board(Option<Vec<Post>>),
     /// The arrays whose lengths the caller must not use, since unsaved steps of its job have appended to them.
     Lengthened(BTreeSet<ArrayId>),
+    Missed(Vec<Missed>),
+    WouldMiss(bool),
 }
 
 /// What a rank tells its launcher.

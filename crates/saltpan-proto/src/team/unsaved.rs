@@ -1,10 +1,12 @@
 //! The round that ends a step between two saves, and who may not read past such steps.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::RoundResult;
-use crate::{Error, Reason, TxnId};
+use crate::{ArrayId, Error, Reason, TxnId, Version};
 
 /// What all ranks know when such a step ends. A rank's own part has any of the bytes below.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +22,7 @@ pub struct Pass {
 impl Pass {
     /// The rank ends the loop with this step.
     pub const FINISH: u8 = b'f';
-    /// The time for a save has come.
+    /// The time for a save has come, or the rank has logged as much as it may keep.
     pub const SAVE: u8 = b's';
 
     pub fn finishes(result: &RoundResult) -> bool {
@@ -43,21 +45,36 @@ impl Pass {
 pub struct StepNews {
     /// Each node's account of what the step has written there. Only nodes get these.
     pub writes: Vec<Bytes>,
-    /// Some node is stopping, or has too many ranges to keep track of.
+    /// Some node is stopping, or keeps as much of the steps as it may.
     pub wants_save: bool,
     /// Why the step cannot count.
     pub failure: Option<Box<Error>>,
+    /// Each node's account of the step's locks and appends. Only nodes get these.
+    #[serde(default)]
+    pub additions: Vec<Bytes>,
+    /// What the next step reads. The node of rank 0 adds it last. With none, that stays as it was.
+    #[serde(default)]
+    pub version: Option<StepVersion>,
+}
+
+/// The version that a step between two saves reads, under the job's own writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepVersion {
+    /// The batch that began at that version, and keeps it.
+    pub holder: TxnId,
+    pub version: Version,
 }
 
 impl StepNews {
     pub fn merge(&mut self, other: Self) {
         self.writes.extend(other.writes);
+        self.additions.extend(other.additions);
         self.wants_save |= other.wants_save;
         self.failure = self.failure.take().or(other.failure);
     }
 
     pub fn for_ranks(&self) -> Self {
-        Self { writes: Vec::new(), wants_save: self.wants_save, failure: self.failure.clone() }
+        Self { wants_save: self.wants_save, failure: self.failure.clone(), ..Self::default() }
     }
 }
 
@@ -87,6 +104,15 @@ pub enum Leave {
 
 impl Standing {
     pub const EXEMPT: Self = Self { step: None, is_rank: false, leave: Leave::All };
+}
+
+/// What the pool lacks of a job's steps until their save.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Missed {
+    /// The batch whose commit is that save.
+    pub save: TxnId,
+    pub written: BTreeSet<ArrayId>,
+    pub appended: BTreeSet<ArrayId>,
 }
 
 /// For whatever depends on the length of an array that has rows which only the next save will show.

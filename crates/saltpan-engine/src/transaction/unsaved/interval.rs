@@ -7,19 +7,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use saltpan_proto::directory::LockOwner;
-use saltpan_proto::{ArrayId, Error, NodeId, Reason, Result, TxnId, Version};
+use saltpan_proto::team::StepVersion;
+use saltpan_proto::{Error, NodeId, Reason, Result, TxnId, Version};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, timeout_at};
 
+use super::footprint::{Additions, Footprint};
 use super::layer::{Known, LayerInfo, Stack};
 use super::peers::{Hold, Peers};
 use super::region::{Region, RegionMap};
 use super::underlay::Base;
+use super::versions::Holders;
+use super::waits::Waits;
 
-/// About the memory that a node takes for each layer that it knows, and for each claim.
-const ENTRY_BYTES: u64 = 1 << 10;
-/// With this share of the node's memory in those, the next step saves. With twice that, writes are refused.
-const ENTRIES_SHARE: u64 = 32;
 /// So many read ranges are remembered.
 const MOST_READS: usize = 4096;
 
@@ -29,8 +29,10 @@ pub(super) const TIMED_OUT: &str =
 pub(super) struct Interval {
     pub peers: Peers,
     pub batch: TxnId,
-    /// The batch's, at which all its steps read what no layer has.
+    /// The batch's, which is that of the first step.
     pub version: Version,
+    /// On the batch's node, they hold the versions of the later steps.
+    pub holders: Holders,
     pub state: Mutex<State>,
     /// Wakes those who wait for a part to end.
     pub turns: Notify,
@@ -41,6 +43,8 @@ pub(super) struct Interval {
 pub(super) struct State {
     /// Counts from 0 in each interval.
     pub step: u64,
+    /// Where this step reads what no layer has, if that is later than the batch's version.
+    pub version: Option<StepVersion>,
     /// This step is the last, so its parts may as well be staged at once.
     pub is_saving: bool,
     /// The step has ended here, and the next has not begun.
@@ -55,13 +59,12 @@ pub(super) struct State {
     pub past: Stack,
     /// This node's layers of this step, and those of other nodes that meet its claims.
     pub present: Stack,
-    /// The arrays to which earlier steps have appended, on any node. Those rows land with the save.
-    pub lengthened: BTreeSet<ArrayId>,
-    /// The further ones to which this step has appended here.
-    pub lengthening: BTreeSet<ArrayId>,
-    /// The ranges that were resolved before, by their declarations. Those that write are this node's
-    /// claims: the batch has their locks, and no other node writes them without asking first.
+    /// What earlier steps hold beside their layers, and what this one has added to that here.
+    pub footprint: Footprint,
+    pub additions: Additions,
+    /// The `read` ranges that have been resolved at the step's version, by their declarations.
     pub reads: BTreeMap<Bytes, Base>,
+    /// This node's claims: the batch has their locks, and no other node writes them without asking first.
     pub writes: BTreeMap<Bytes, Base>,
     claims: RegionMap<BTreeSet<Bytes>>,
     /// The regions that each open part writes, with its thread.
@@ -70,12 +73,18 @@ pub(super) struct State {
     pub holds: Vec<Weak<[Hold]>>,
     /// On the batch's node: who has ever claimed what, and how many claims that is.
     registry: (RegionMap<BTreeSet<NodeId>>, usize),
+    /// Likewise, the begins that have been waiting.
+    pub waits: Waits,
 }
 
 impl State {
     pub fn claim(&mut self, declaration: Bytes, region: Option<&Region>, base: Base) {
         region.into_iter().for_each(|it| _ = self.claims.entry(it).insert(declaration.clone()));
         self.writes.insert(declaration, base);
+    }
+
+    pub fn has_claimed(&self, region: &Region) -> bool {
+        self.claims.has(region)
     }
 
     pub fn remember_read(&mut self, declaration: Bytes, base: Base) {
@@ -99,9 +108,16 @@ impl State {
         self.present.push(layer, |other| other.node == node);
     }
 
-    fn entry_bytes(&self) -> u64 {
-        (self.past.len + self.present.len + self.writes.len() + self.registry.1) as u64
-            * ENTRY_BYTES
+    /// The regions of a thread's open parts.
+    pub fn open_regions_of(&self, thread: LockOwner) -> Vec<Region> {
+        let own = self.open.values().filter(|(owner, _)| *owner == thread);
+        own.flat_map(|(_, regions)| regions.clone()).collect()
+    }
+
+    /// How many things this node and the directory keep track of for the steps.
+    pub fn entries(&self) -> u64 {
+        let here = self.past.len + self.present.len + self.writes.len() + self.registry.1;
+        here as u64 + self.footprint.entries + self.additions.appends
     }
 }
 
@@ -119,6 +135,11 @@ impl Interval {
         (self.batch.unsaved_step(state.step) == id).then_some((state.step, state.is_saving))
     }
 
+    /// Where the open step reads what no layer has.
+    pub fn step_version(&self, state: &State) -> StepVersion {
+        state.version.unwrap_or(StepVersion { holder: self.batch, version: self.version })
+    }
+
     /// Whether a snapshot is from before the last save, and so is meant to show older bytes.
     pub fn is_after(&self, snapshot: Option<Version>) -> bool {
         snapshot.is_some_and(|at| at < self.version)
@@ -130,24 +151,6 @@ impl Interval {
             return Err(no_step());
         }
         state.failure.clone().map_or(Ok(()), Err)
-    }
-
-    fn usual_most_bytes(&self) -> u64 {
-        (self.peers.node.config.memory_bytes / ENTRIES_SHARE).max(1 << 20)
-    }
-
-    pub fn is_crowded(&self, state: &State) -> bool {
-        state.entry_bytes() > self.usual_most_bytes()
-    }
-
-    pub fn check_room(&self, state: &State) -> Result<()> {
-        if state.entry_bytes() > 2 * self.usual_most_bytes() {
-            return Err(Error::no_space(
-                "the step writes more separate ranges than a node can keep unsaved; declare fewer \
-                 and larger ones, or save every step",
-            ));
-        }
-        Ok(())
     }
 
     /// On the batch's node: notes a node's claims, and gives the others that have had any of those bytes.

@@ -62,11 +62,22 @@ pub(super) struct Known {
     pub own: Option<Arc<Layer>>,
 }
 
+impl Known {
+    fn own_bytes(&self) -> u64 {
+        let runs = self.own.iter().flat_map(|layer| layer.runs.iter());
+        runs.filter(|(_, it)| matches!(it, Written::In { .. }))
+            .map(|(run, _)| run.end - run.start)
+            .sum()
+    }
+}
+
 /// Layers, without those that a later one hides.
 #[derive(Default)]
 pub(super) struct Stack {
     by_region: RegionMap<Vec<Known>>,
     pub len: usize,
+    /// How many bytes this node's layers have, overwritten ones included.
+    pub own_bytes: u64,
 }
 
 impl Stack {
@@ -77,15 +88,19 @@ impl Stack {
         let thinned = meeting.filter(|(_, all)| all.iter().any(goes));
         for region in Vec::from_iter(thinned.map(|(region, _)| region.clone())) {
             let all = self.by_region.entry(&region);
-            self.len -= all.extract_if(.., |it| goes(it)).count();
+            for hidden in all.extract_if(.., |it| goes(it)) {
+                self.len -= 1;
+                self.own_bytes -= hidden.own_bytes();
+            }
             if all.is_empty() {
                 self.by_region.remove(&region);
             }
         }
         let all = self.by_region.entry(&layer.info.region);
         if all.iter().all(|it| it.info.id != layer.info.id) {
-            all.push(layer);
             self.len += 1;
+            self.own_bytes += layer.own_bytes();
+            all.push(layer);
         }
     }
 

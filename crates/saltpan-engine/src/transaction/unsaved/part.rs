@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,20 +13,25 @@ use parking_lot::Mutex;
 use rangemap::RangeMap;
 use saltpan_proto::local::BlockGrid;
 use saltpan_proto::share::Payer;
+use saltpan_proto::team::StepVersion;
 use saltpan_proto::{
     BLOCK_BYTES, Committed, Declared, Error, ErrorKind, Intent, Opened, Result, TxnId, codec,
 };
 use saltpan_runtime::{Buffer, Lane};
 use tokio::time::{Instant, timeout_at};
 
+use super::budget::check_room;
+use super::footprint::depends_on_length;
 use super::interval::{Interval, State, no_step};
 use super::layer::{Known, Layer, LayerInfo};
 use super::peers::{Reply, Request};
 use super::region::Region;
 use super::underlay::{Base, Underlay};
+use super::waits::until_deadlock;
 use crate::calls::unpack;
 use crate::node::Node;
 use crate::shards::Urgency;
+use crate::transaction::begin::check_request;
 use crate::transaction::outgoing::Outgoing;
 use crate::transaction::write_set::{WriteSet, Written};
 use crate::transaction::{self, BeginRequest, OpenRange, Role, Transaction, commit};
@@ -56,10 +62,13 @@ impl Drop for Turn {
 struct Begin<'a> {
     interval: Arc<Interval>,
     step: u64,
+    version: StepVersion,
     request: &'a BeginRequest,
     until: Option<Instant>,
     /// Each range's, with the groups that decide whether it may be opened.
     declarations: Vec<Bytes>,
+    /// The directory has granted its locks.
+    has_locks: AtomicBool,
 }
 
 /// A part that does not yet see the layers.
@@ -67,15 +76,6 @@ struct Begun {
     txn: Transaction,
     bases: Vec<Base>,
     turn: Option<Turn>,
-}
-
-pub(super) fn region_of_range(intent: &Intent, opened: &Opened) -> Result<Option<Region>> {
-    match intent {
-        Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
-            Region::of(opened.array.id, &opened.array.spec, index)
-        }
-        Intent::Append(_) => Ok(None),
-    }
 }
 
 fn is_append(intent: &Intent) -> bool {
@@ -87,6 +87,19 @@ fn base_of(txn: &Transaction, range: &OpenRange) -> Base {
     Base { opened: opened.clone(), map: map.clone(), version: *version, _pins: txn.pins.clone() }
 }
 
+/// A range whose writes go no further than this node.
+fn range_over(declared: &Declared, base: &Base) -> OpenRange {
+    OpenRange {
+        opened: base.opened.clone(),
+        intent: declared.intent.clone(),
+        map: base.map.clone(),
+        version: base.version,
+        write_set: WriteSet::for_spill(&base.opened).into(),
+        forks: Arc::default(),
+        underlay: None,
+    }
+}
+
 /// Begins a part of the `step`, waiting for its locks `until` then.
 pub(crate) async fn begin(
     node: &Arc<Node>,
@@ -94,25 +107,37 @@ pub(crate) async fn begin(
     request: BeginRequest,
     until: Option<Instant>,
 ) -> Result<Transaction> {
+    check_request(&request)?;
     let interval = node.unsaved.find(request.user.uid, |it| it.step_named(step).is_some());
     let interval = interval.ok_or_else(no_step)?;
     let (number, is_saving) = interval.step_named(step).ok_or_else(no_step)?;
-    let request = BeginRequest { batch: Some(interval.batch), may_defer_lock: false, ..request };
+    // If the step ends meanwhile, the begin fails when it takes its turn.
+    let version = interval.step_version(&interval.state.lock());
+    let request = BeginRequest { may_defer_lock: false, ..request };
     let declarations = request.ranges.iter().map(|it| codec::encode(&(&request.user.gids, it)));
     let begin = Begin {
         interval,
         step: number,
+        version,
         request: &request,
         until,
         declarations: declarations.collect(),
+        has_locks: false.into(),
     };
+    let reads = begin.resolve_reads().await?;
     let any = |test: fn(&Intent) -> bool| request.ranges.iter().any(|it| test(&it.intent));
     // Appends are staged when their part ends, which keeps them in the order of the steps.
-    let needs_log = any(is_append) || (is_saving && any(Intent::writes)) || request.at.is_some();
-    let claimed = if needs_log { None } else { begin.with_claims().await? };
-    let begun = match claimed {
-        Some(begun) => begun,
-        None => begin.with_locks(is_saving).await.map_err(explain_deadlock)?,
+    let needs_log = any(is_append) || (is_saving && any(Intent::writes));
+    let take_ranges = async {
+        match if needs_log { None } else { begin.with_claims(&reads).await? } {
+            Some(begun) => Ok(begun),
+            None => Box::pin(begin.with_locks(&reads, is_saving)).await.map_err(explain_deadlock),
+        }
+    };
+    let begun = tokio::select! {
+        biased;
+        begun = take_ranges => begun?,
+        deadlock = until_deadlock(&begin.interval, &request, &begin.has_locks) => return Err(deadlock),
     };
     begin.lay_under(begun).await
 }
@@ -133,39 +158,44 @@ impl Begin<'_> {
         self.request.ranges.iter().zip(&self.declarations)
     }
 
-    fn known(&self, state: &State) -> Vec<Option<Base>> {
-        let find = |(range, declaration): (&Declared, _)| {
-            if range.intent.writes() { &state.writes } else { &state.reads }
-                .get(declaration)
-                .cloned()
-        };
-        self.ranges().map(find).collect()
-    }
-
     fn has_claims(&self, state: &State) -> bool {
         self.ranges().all(|(range, it)| !range.intent.locks() || state.writes.contains_key(it))
     }
 
-    /// Begins with no log entry, if this node has a claim to all that the part writes.
-    async fn with_claims(&self) -> Result<Option<Begun>> {
+    /// Begins some of the ranges as a part of a `batch`.
+    async fn begin_in(&self, batch: TxnId, ranges: Vec<Declared>) -> Result<Transaction> {
+        let (user, batch) = (self.request.user.clone(), Some(batch));
+        let request = BeginRequest { user, ranges, batch, ..*self.request };
+        transaction::begin(self.node(), request, self.until, false).await
+    }
+
+    /// The `read` ranges at the step's version, and `None` in the places of the others.
+    async fn resolve_reads(&self) -> Result<Vec<Option<Base>>> {
         let mut bases = {
             let state = self.interval.state.lock();
-            if !self.has_claims(&state) || self.request.ranges.is_empty() {
-                return Ok(None);
-            }
-            self.known(&state)
+            Vec::from_iter(self.declarations.iter().map(|it| state.reads.get(it).cloned()))
         };
-        let unknown = Vec::from_iter((0..bases.len()).filter(|&at| bases[at].is_none()));
+        let ranges = &self.request.ranges;
+        let is_unknown = |&at: &usize| bases[at].is_none() && !ranges[at].intent.writes();
+        let unknown = Vec::from_iter((0..ranges.len()).filter(is_unknown));
         if !unknown.is_empty() {
-            let ranges = unknown.iter().map(|&at| self.request.ranges[at].clone()).collect();
-            let request = BeginRequest { ranges, ..self.request.clone() };
-            let reader = transaction::begin(self.node(), request, self.until, false).await?;
-            unknown
-                .iter()
-                .zip(&reader.ranges)
-                .for_each(|(&at, it)| bases[at] = Some(base_of(&reader, it)));
+            let ranges = unknown.iter().map(|&at| ranges[at].clone()).collect();
+            let reader = Box::pin(self.begin_in(self.version.holder, ranges)).await?;
+            for (&at, range) in unknown.iter().zip(&reader.ranges) {
+                bases[at] = Some(base_of(&reader, range));
+            }
         }
-        let bases = Vec::from_iter(bases.into_iter().flatten());
+        Ok(bases)
+    }
+
+    /// Begins with no log entry, if this node has a claim to all that the part writes.
+    async fn with_claims(&self, reads: &[Option<Base>]) -> Result<Option<Begun>> {
+        let bases: Option<Vec<_>> = {
+            let state = self.interval.state.lock();
+            let all = reads.iter().zip(&self.declarations);
+            all.map(|(read, it)| read.as_ref().or(state.writes.get(it)).cloned()).collect()
+        };
+        let Some(bases) = bases else { return Ok(None) };
         let regions = self.written_regions(&bases)?;
         // The directory explains what is wrong with that.
         if (1..regions.len()).any(|at| regions[..at].iter().any(|it| it.meets(&regions[at]))) {
@@ -177,18 +207,30 @@ impl Begin<'_> {
 
     /// Begins as a part of the batch, which takes the locks. Then no other node's part is about to write
     /// those bytes, so the nodes that have a claim to them can be asked to give way.
-    async fn with_locks(&self, is_saving: bool) -> Result<Begun> {
-        let part = transaction::begin(self.node(), self.request.clone(), self.until, false).await?;
-        let bases = Vec::from_iter(part.ranges.iter().map(|range| base_of(&part, range)));
-        if !self.has_claims(&self.interval.state.lock()) {
-            self.take_over(self.written_regions(&bases)?).await?;
-        }
-        let mut turn = self.take_turn(&bases, |_| true).await?.flatten();
+    async fn with_locks(&self, reads: &[Option<Base>], is_saving: bool) -> Result<Begun> {
+        let writes = self.request.ranges.iter().filter(|it| it.intent.writes());
+        let mut part = self.begin_in(self.interval.batch, writes.cloned().collect()).await?;
+        self.has_locks.store(true, Ordering::Relaxed);
         let appends = part.ranges.iter().filter(|it| is_append(&it.intent));
         let appended_bytes =
             appends.map(|it| it.opened.selection.len()).fold(0, u64::saturating_add);
-        if is_saving || appended_bytes > MOST_COPIED_BYTES {
+        let is_staged = is_saving || appended_bytes > MOST_COPIED_BYTES;
+        let bases = self.add_reads(&mut part, reads);
+        let regions = self.written_regions(&bases)?;
+        if regions.iter().any(|it| !self.interval.state.lock().has_claimed(it)) {
+            self.take_over(regions).await?;
+        }
+        let mut turn = self.take_turn(&bases, |_| true).await?.flatten();
+        if is_staged {
+            part.prepare_to_write(self.request.owner, self.until).await;
             return Ok(Begun { txn: part, bases, turn });
+        }
+        // It writes nothing there itself. As updates, its ranges still make the batch depend on the
+        // lengths that they were resolved with, as the layers will.
+        for OpenRange { intent, .. } in &mut part.ranges {
+            if let Intent::Write(index) = intent {
+                *intent = Intent::Update(std::mem::take(index));
+            }
         }
         let txn = self.unstaged(&bases);
         if let Some(turn) = &mut turn {
@@ -197,10 +239,24 @@ impl Begin<'_> {
         Ok(Begun { txn, bases, turn })
     }
 
+    /// Puts the `read` ranges in their places among those of a part that has only the others. Gives all bases.
+    fn add_reads(&self, part: &mut Transaction, reads: &[Option<Base>]) -> Vec<Base> {
+        let (mut written, mut bases) = (std::mem::take(&mut part.ranges).into_iter(), Vec::new());
+        for (declared, read) in self.request.ranges.iter().zip(reads) {
+            let range = read.as_ref().map(|base| range_over(declared, base));
+            let Some(range) = range.or_else(|| written.next()) else { break };
+            bases.push(read.clone().unwrap_or_else(|| base_of(part, &range)));
+            part.ranges.push(range);
+        }
+        part.opened = bases.iter().map(|it| Opened::clone(&it.opened)).collect();
+        part.version = self.version.version;
+        bases
+    }
+
     fn written_regions(&self, bases: &[Base]) -> Result<Vec<Region>> {
         let locking = self.request.ranges.iter().zip(bases).filter(|(it, _)| it.intent.locks());
         locking
-            .filter_map(|(it, base)| region_of_range(&it.intent, &base.opened).transpose())
+            .filter_map(|(it, base)| Region::of_range(&it.intent, &base.opened).transpose())
             .collect()
     }
 
@@ -234,7 +290,7 @@ impl Begin<'_> {
         let mut ranges = Vec::new();
         for (at, ((range, declaration), base)) in self.ranges().zip(bases).enumerate() {
             if range.intent.locks() {
-                let region = region_of_range(&range.intent, &base.opened)?;
+                let region = Region::of_range(&range.intent, &base.opened)?;
                 ranges.push((at, declaration.clone(), region, base.clone()));
             }
         }
@@ -251,7 +307,7 @@ impl Begin<'_> {
                 return Ok(None);
             }
             if writes {
-                self.interval.check_room(state)?;
+                check_room(self.node(), state)?;
                 state.open.insert(number, (owner, regions.clone()));
             }
             for ((_, declaration), base) in
@@ -275,20 +331,12 @@ impl Begin<'_> {
     /// A transaction whose writes go no further than this node.
     fn unstaged(&self, bases: &[Base]) -> Transaction {
         let (node, request) = (self.node(), self.request);
-        let range = |(declared, base): (&Declared, &Base)| OpenRange {
-            opened: base.opened.clone(),
-            intent: declared.intent.clone(),
-            map: base.map.clone(),
-            version: base.version,
-            write_set: WriteSet::for_spill(&base.opened).into(),
-            forks: Arc::default(),
-            underlay: None,
-        };
+        let range = |(declared, base)| range_over(declared, base);
         let id = node.read_only_id();
         Transaction {
             node: node.clone(),
             id,
-            version: self.interval.version,
+            version: self.version.version,
             role: Role::Unsaved,
             user: request.user.clone(),
             pid: request.owner.pid,
@@ -311,8 +359,8 @@ impl Begin<'_> {
             let mut state = self.interval.state.lock();
             self.interval.check_open(&state, self.step)?;
             for range in &txn.ranges {
-                let region =
-                    region_of_range(&range.intent, &range.opened)?.filter(|_| range.intent.reads());
+                let region = Region::of_range(&range.intent, &range.opened)?
+                    .filter(|_| range.intent.reads());
                 let present = region.iter().filter(|_| range.intent.writes());
                 let mut met = Vec::from_iter(present.flat_map(|it| state.present.meeting(it)));
                 meets_present |= met.iter().any(|it| it.own.is_none());
@@ -373,7 +421,7 @@ pub(in crate::transaction) async fn commit(
         timeout_at(deadline, copy_appends(txn, part)).await.map_err(too_slow)??;
         committed = end(part).await?;
     }
-    keep(txn, &turn, is_staged).map(|()| committed)
+    keep(txn, &turn, is_staged, &mut committed).map(|()| committed)
 }
 
 async fn copy_appends(txn: &Transaction, part: &Transaction) -> Result<()> {
@@ -414,23 +462,45 @@ async fn fill_small_updates(txn: &Transaction) -> Result<()> {
     Ok(())
 }
 
-fn keep(txn: &Transaction, turn: &Turn, is_staged: bool) -> Result<()> {
+/// The directory counts a part's places from the batch's first row. The program counts from its step's.
+fn note_appends(state: &mut State, txn: &Transaction, committed: &mut Committed) {
+    let appends = txn.ranges.iter().filter(|it| is_append(&it.intent));
+    for (OpenRange { opened, .. }, place) in appends.zip(&mut committed.appended_at) {
+        let rows = state.additions.rows.entry(opened.array.id).or_default();
+        *rows = (*place + opened.shape[0]).max(*rows);
+        *place -= state.footprint.rows.get(&opened.array.id).copied().unwrap_or(0);
+        state.additions.appends += 1;
+    }
+}
+
+fn keep(txn: &Transaction, turn: &Turn, is_staged: bool, committed: &mut Committed) -> Result<()> {
     let (interval, node) = (&turn.interval, &txn.node);
     let mut state = interval.state.lock();
     interval.check_open(&state, turn.step)?;
-    for range in txn.ranges.iter().filter(|it| is_append(&it.intent)) {
-        if !state.lengthened.contains(&range.opened.array.id) {
-            state.lengthening.insert(range.opened.array.id);
-        }
-    }
+    note_appends(&mut state, txn, committed);
     let order = state.clock + 1;
     for (position, declaration, region, base) in &turn.ranges {
-        state.claim(declaration.clone(), region.as_ref(), base.clone());
         let all = 0..base.opened.selection.len();
         let written = txn.ranges[*position].write_set.look_up(all.clone()).into_iter();
         let runs: RangeMap<u64, Written> =
             written.filter_map(|(run, it)| Some((run, it?))).collect();
-        let Some(region) = region.clone().filter(|_| !runs.is_empty()) else { continue };
+        // A staged `write` range that has written nothing leaves its array's length free to change, so
+        // what it was resolved to may not be used again.
+        let (intent, array) = (&txn.ranges[*position].intent, base.opened.array.id);
+        if !(is_staged && runs.is_empty() && matches!(intent, Intent::Write(_))) {
+            state.claim(declaration.clone(), region.as_ref(), base.clone());
+            if depends_on_length(intent, &base.opened) && !state.footprint.measured.contains(&array)
+            {
+                state.additions.measured.insert(array);
+            }
+        }
+        let Some(region) = region.clone() else { continue };
+        if runs.is_empty() {
+            if !state.footprint.has_locked(&region) {
+                state.additions.locked.insert(region);
+            }
+            continue;
+        }
         let pins = Vec::from_iter(is_staged.then(|| txn.pins.clone()));
         let mut layer =
             Layer { opened: base.opened.clone(), runs, is_staged, part: turn.number, pins };

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::interval::Interval;
 use super::layer::{Known, Layer, LayerInfo};
 use super::region::Region;
+use super::waits::Wait;
 use crate::calls::{Backoff, KEEP_TRYING_FOR, SMALL_BYTES, unpack};
 use crate::node::Node;
 
@@ -41,6 +42,8 @@ pub(super) enum Request {
     Hold(HoldTerms),
     /// Answered by `Runs`, whose bytes are the body.
     Read { layers: Vec<u64>, selection: Selection, packed: Range<u64> },
+    /// To the batch's node: a begin is still waiting. Answered by `Done` or `Deadlock`.
+    Wait { batch: TxnId, wait: Wait },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,6 +57,8 @@ pub(super) enum Reply {
     Runs(Vec<Vec<Range<u64>>>),
     /// The node does not have the interval, or not yet.
     NoInterval,
+    /// That wait would never end.
+    Deadlock,
 }
 
 /// This node's intervals and layers, as other nodes and its own programs find them.
@@ -303,6 +308,11 @@ impl Server {
                 Some(interval) => interval.give_way(step, &regions, wait).await.map(Reply::Layers),
                 None => Ok(Reply::NoInterval),
             },
+            Request::Wait { batch, wait } => Ok(match interval(batch) {
+                Some(it) if it.state.lock().waits.report(wait, Instant::now()) => Reply::Deadlock,
+                Some(_) => Reply::Done,
+                None => Reply::NoInterval,
+            }),
             Request::Hold(terms) => keep(node, uid, terms).map(|()| Reply::Done),
             Request::Read { layers, selection, packed } => {
                 let most_bytes = (packed.end - packed.start).saturating_mul(layers.len() as u64);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use saltpan_proto::{ArrayId, ArraySpec, Axis, Index, Result};
+use saltpan_proto::{ArrayId, ArraySpec, Axis, Index, Intent, Opened, Result};
 use serde::{Deserialize, Serialize};
 
 /// The elements of a range that is not empty, whatever the array's length becomes.
@@ -34,6 +34,30 @@ impl Region {
         };
         let axes: Result<Option<_>> = spec.shape.iter().enumerate().map(resolve).collect();
         Ok(axes?.map(|axes| Self { array, axes }))
+    }
+
+    /// `None` also for an append, which has no place yet.
+    pub fn of_range(intent: &Intent, opened: &Opened) -> Result<Option<Self>> {
+        match intent {
+            Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
+                Self::of(opened.array.id, &opened.array.spec, index)
+            }
+            Intent::Append(_) => Ok(None),
+        }
+    }
+
+    /// An upper bound on how many elements some regions of one array have together: the sum of their sizes,
+    /// or the size of the box around them.
+    pub fn most_elements(all: &BTreeSet<&Self>) -> u64 {
+        let count = |it: &Positions| (it.last - it.first) / it.step + 1;
+        let sizes = all.iter().map(|it| it.axes.iter().map(count).product());
+        let width = |axis: usize| {
+            let along = || all.iter().map(|it| it.axes[axis]);
+            let (first, last) = (along().map(|it| it.first).min(), along().map(|it| it.last).max());
+            first.zip(last).map_or(0, |(first, last)| last - first + 1)
+        };
+        let around = (0..all.first().map_or(0, |it| it.axes.len())).map(width).product();
+        sizes.fold(0, u64::saturating_add).min(around)
     }
 
     pub fn index(&self) -> Index {
@@ -116,6 +140,14 @@ impl<T: Default> RegionMap<T> {
         let cell = region.cell(&scale);
         let cells = self.0.entry(region.array).or_default().entry(scale).or_default();
         cells.entry(cell).or_default().entry(region.clone()).or_default()
+    }
+
+    /// Whether it has this very region.
+    pub fn has(&self, region: &Region) -> bool {
+        let scale = region.scale();
+        let cell =
+            self.0.get(&region.array).and_then(|it| it.get(&scale)?.get(&region.cell(&scale)));
+        cell.is_some_and(|it| it.contains_key(region))
     }
 
     pub fn remove(&mut self, region: &Region) -> Option<T> {

@@ -88,7 +88,9 @@ async fn stage(interval: &Interval, (user, pid): (&User, u32), piles: &[Pile]) -
         batch: Some(interval.batch),
         may_defer_lock: false,
     };
-    let part = transaction::begin(node, request, None, false).await?;
+    let owner = request.owner;
+    let part = transaction::begin(node, request, None, false).await.map_err(explain_deletion)?;
+    part.prepare_to_write(owner, None).await;
     for (position, (known, layer, above)) in piles.iter().enumerate() {
         let opened = layer.opened.clone();
         if part.opened[position].selection != opened.selection {
@@ -111,6 +113,16 @@ async fn stage(interval: &Interval, (user, pid): (&User, u32), piles: &[Pile]) -
         }
     }
     part.commit(COMMIT_WITHIN).await.map(drop)
+}
+
+/// The job's own deletions are refused, so this was an outsider's.
+fn explain_deletion(error: Error) -> Error {
+    match error {
+        Error { kind: ErrorKind::NotFound, reason: None, message, .. } => {
+            Error::refused(format!("an array has been deleted since a step wrote it: {message}"))
+        }
+        other => other,
+    }
 }
 
 /// Block by block, as a view would store it.

@@ -1,0 +1,11 @@
+# STP4: with `save_every`, an update with steps over tiles could not be saved
+
+**Found by** an independent tester (a model). 60,000 runs over 16 ranks' tiles raised `NoSpace` in an empty pool.
+
+**Cause.** Only `Engine::begin` rewrote such tiles first, and it did not for the parts of a save. Those took no turn at the flash either.
+
+**Fix.** All three call `Transaction::prepare_to_write`.
+
+**Cost.** What it costs any such write.
+
+**Test.** `jobs/test_unsaved_budget.py::a_save_rewrites_the_tiles_that_its_strides_would_cut`.
