@@ -41,6 +41,8 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [one-begin-for-a-node](one-begin-for-a-node.md) | How does a node begin all its ranks' reads and updates with one question? |
 | [mailboxes](mailboxes.md) | How does a program make a million lookups a second? Also why KN22 stays open. |
 | [whose-job-this-is](whose-job-this-is.md) | Which of a process's variables are its launcher's, and which record is its job's? |
+| [ending-an-attempt](ending-an-attempt.md) | How is an earlier attempt kept from running, and from the job's files? |
+| [what-the-check-cannot-see](what-the-check-cannot-see.md) | Which of libraries' objects may the check of variables pass over? |
 | [reading-a-step-back](reading-a-step-back.md) | Where do a read-back's seconds go, with real ranks? Also the last planted bugs, and the barrier. |
 | [lattices](lattices.md) | How do a barrier's locks and commits cost the leader little, and keep it busy? Also KN24, RCD4 and LED4. |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
@@ -762,6 +764,15 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [EXT9](bug-EXT9-a-submitted-job-took-its-parents-size.md) | A job that a rank submitted took its parent's number of tasks |
 | [EXT11](bug-EXT11-every-task-took-the-submitters-rank.md) | Every task of a job that an MPI rank submitted took that rank's number |
 | [EXT3](bug-EXT3-a-reused-slurm-id.md) | A team job with a reused Slurm id was COMPLETED without running |
+| [ADT4](bug-ADT4-a-child-outlived-the-restart.md) | A child in its own process group outlived the restart |
+| [K115](bug-K115-a-paused-rank-wrote-after-the-rollback.md) | A paused rank wrote to files after its job had gone on |
+| [ADT3](bug-ADT3-a-paused-rollback-cut-committed-output.md) | A paused rollback cut committed output |
+| [GRD2](bug-GRD2-a-restart-moved-private-files-into-the-open.md) | A restart moved private files into the open |
+| [GRD6](bug-GRD6-a-stranger-ended-an-mpi-job.md) | A stranger ended an MPI job at its restart |
+| [SCI7](bug-SCI7-prefetched-forcing-started-again.md) | A restart replayed prefetched forcing from its start |
+| [SCI5](bug-SCI5-windows-figures-and-tables-were-forgotten.md) | A restart forgot shared windows, figures and tables |
+| [SCI6](bug-SCI6-locked-arrays-were-forgotten.md) | A restart forgot locked arrays and netCDF attributes |
+| [SCI4](bug-SCI4-a-late-import-survived-one-crash.md) | A job that imports in a step survived only one crash |
 | [RUN3](bug-RUN3-variables-not-looked-at.md) | Some variables were never looked at |
 | [RUN4](bug-RUN4-listings-and-attributes.md) | A listing or an attribute showed the job's own later changes |
 | [RUN5](bug-RUN5-drain-of-a-value-read-back.md) | A drain ended a job that read a value back over two loops |

@@ -17,7 +17,7 @@ that. Nothing is saved or undone in `repeatable`.
 - A step cannot move a folder that it has not made. Move its files.
 
 The undo log is in the folder where the job starts, or in `$HOME` if that is read-only. Rank 0
-undoes the files, and a rank that was only paused can still write to one afterwards. An output that
+undoes the files, and a rank that was only paused can change none afterwards. An output that
 something else has replaced by one as long is not noticed. A rank follows the lengths of its latest
 128 outputs, 65,536 looks for files before a loop, and 32 MiB of calls in a step.
 

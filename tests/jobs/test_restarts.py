@@ -1,7 +1,9 @@
 """`saltpan run` through crashes, pauses and drains: the answer is that of an undisturbed job."""
 
 import os
+import secrets
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -153,7 +155,7 @@ def refuses_writes(stand_ins, node):
 
 def test_paused_ranks_commit_nothing_once_the_job_has_gone_on(stand_ins, pool, tmp_path):
     code = """
-        import contextlib
+        import socket
         a = pool.create("a", 2, "i8")
         def refused(change):
             try:
@@ -172,11 +174,15 @@ def test_paused_ranks_commit_nothing_once_the_job_has_gone_on(stand_ins, pool, t
         except saltpan.Error:
             changes = [lambda: a.__setitem__(1, 9), lambda: pool.delete("a")]
             changes.append(lambda: pool.create_snapshot("s"))
-            Path(sys.argv[3]).write_text(str([refused(change) for change in changes]))
+            verdict = str([refused(change) for change in changes]).encode()
+            socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM).sendto(verdict, "\\0" + sys.argv[3])
     """
-    second, wake, verdict = (tmp_path / name for name in ("second", "wake", "verdict"))
+    second, wake, verdict = tmp_path / "second", tmp_path / "wake", secrets.token_hex(8)
+    # Such a rank can write no file either.
+    ear = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    ear.bind(f"\0{verdict}")
     command, name = [*python(code), second, wake, verdict], ["--name", "paused"]
-    with restartable(stand_ins, 1, command, *name) as paused:
+    with ear, restartable(stand_ins, 1, command, *name) as paused:
         rank = int(paused.hear())
         os.kill(paused.pid, signal.SIGSTOP)
         second.touch()
@@ -186,7 +192,7 @@ def test_paused_ranks_commit_nothing_once_the_job_has_gone_on(stand_ins, pool, t
         wait_until_gone([rank])
         os.kill(paused.pid, signal.SIGCONT)
         assert "has taken job paused over" in failure(paused)[1]
-    assert verdict.read_text() == "[True, True, True]"
+        assert ear.recv(100, socket.MSG_DONTWAIT) == b"[True, True, True]"
     assert pool.open("a")[:].tolist() == [3, 0]
 
 

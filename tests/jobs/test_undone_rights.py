@@ -94,3 +94,23 @@ def test_a_file_that_only_got_a_mode_keeps_a_later_edit(stand_ins, folder):
     (folder / "a").write_text("edited since")
     assert run(stand_ins, name, folder, body, dies=False)[0] == 0
     assert (folder / "a").read_text() == "edited since"
+
+
+def test_what_is_set_aside_on_another_file_system_stays_private(stand_ins, tmp_path, monkeypatch):
+    """GRD2."""
+    monkeypatch.chdir(tmp_path)
+    code = """
+        import tempfile
+        for step in team.once():
+            if os.environ["DIE"]:
+                os.umask(0o022)
+                Path(tempfile.mkdtemp(dir=sys.argv[1]), "work").write_text("private")
+                os.kill(os.getpid(), 9)
+    """
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as other:
+        command, name = [*python(code), other], secrets.token_hex(4)
+        for die, status in ("1", 137), ("", 0):
+            with restartable(stand_ins, 1, command, "--name", name, DIE=die) as job:
+                assert failure(job)[0] == status
+        assert [it.read_text() for it in Path(other).rglob("*") if it.is_file()] == ["private"]
+        assert [it.stat().st_mode & 0o77 for it in Path(other).iterdir()] == [0]

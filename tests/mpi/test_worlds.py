@@ -1,6 +1,7 @@
 """`saltpan run --mpi`: at every attempt, the ranks are one MPI world in the team's order."""
 
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -185,3 +186,17 @@ def test_what_mpi_io_wrote_in_place_is_undone(stand_ins, here, library):
     with restartable(stand_ins, 2, program, "--restart-every", 1, *by(library)) as job:
         assert failure(job)[0] == 0
     assert (here / "counts").read_bytes() == b"\3\3"
+
+
+def test_a_socket_that_is_taken_first_does_not_stop_a_world(stand_ins):
+    """GRD6. The MPI launcher is given the world's name, which anyone can work out from the plan."""
+    Path("launcher").write_text('#!/bin/sh\nfor last; do :; done\necho "$last"\nsleep 600\n')
+    Path("launcher").chmod(0o755)
+    with launched(stand_ins, 1, ["true"], "--mpi", "--mpiexec", "./launcher") as job:
+        guess = f"saltpan-rank-{job.hear()}-0"
+        with socket.socket(socket.AF_UNIX) as taken:
+            taken.bind(f"\0{guess}")
+            task = [COMMAND, "mpi-task", guess.split("-")[2]]
+            subprocess.run(task, env=stand_ins.env | {"PMI_RANK": "0"}, check=True, timeout=60)
+        job.terminate()
+        job.wait(60)

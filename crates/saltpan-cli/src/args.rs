@@ -18,7 +18,7 @@ use crate::locate::LocateArgs;
 use crate::log::LogArgs;
 use crate::mount::MountArgs;
 use crate::moving::RenumberArgs;
-use crate::run::RunArgs;
+use crate::run::{Lineage, RunArgs};
 use crate::serve::ServeArgs;
 use crate::standin::UpArgs;
 use crate::upgrade::UpgradeArgs;
@@ -72,6 +72,9 @@ pub enum Command {
         /// For `saltpan run`: become one of its ranks, with this limit on open files
         #[arg(long, hide = true)]
         rank_files: Option<u64>,
+        /// And with this number, by which its descendants are found
+        #[arg(long, hide = true)]
+        rank_lineage: Option<Lineage>,
         /// The program and its arguments
         #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
         command: Vec<OsString>,
@@ -82,6 +85,9 @@ pub enum Command {
     /// For `saltpan run --mpi`: be one task of the MPI launcher
     #[command(hide = true)]
     MpiTask { world: String },
+    /// For `saltpan run`: kill all that the ranks of a launcher that has died have started
+    #[command(hide = true)]
+    EndRanks { lineage: Lineage },
     /// Print the flags that compile a C or Fortran program with libsaltpan
     #[command(after_help = "Examples:
   cc heat.c $(saltpan flags) -o heat

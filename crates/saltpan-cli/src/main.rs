@@ -52,9 +52,9 @@ fn run(Args { pool, command }: Args) -> Result<()> {
     match command {
         Command::Up(args) => standin::up(target.dir()?, &args),
         Command::Down => standin::down(target.dir()?),
-        Command::Exec { node, rank_files, command } => {
+        Command::Exec { node, rank_files, rank_lineage, command } => {
             if let Some(limit) = rank_files {
-                run::become_rank(limit)?;
+                run::become_rank(limit, rank_lineage)?;
                 run::undo_before_start(&target, node)?;
             }
             match node {
@@ -63,6 +63,10 @@ fn run(Args { pool, command }: Args) -> Result<()> {
             }
         }
         Command::MpiTask { world } => run::run_task(&world),
+        Command::EndRanks { lineage } => {
+            lineage.kill();
+            Ok(())
+        }
         Command::Run(args) => run::run(&target, args),
         Command::Flags { fortran, cflags, libs } => package::print_flags(fortran, cflags, libs),
         Command::Node { config } => saltpan_node::run(&config),

@@ -20,7 +20,7 @@ use saltpan_proto::preload::{
 
 use crate::support::{describe, keeping_errno, path_of, warn};
 use crate::undo::{Change, Claim};
-use crate::{first_write, next, stdio, syscalls, undo};
+use crate::{attempt, first_write, next, stdio, syscalls, undo};
 
 /// Records are dropped while so much is unread, as all is after a job's last loop. Reads and looks go first.
 const MAX_UNREAD_BYTES: i64 = 32 << 20;
@@ -76,6 +76,7 @@ extern "C" fn inherit() {
         std::sync::LazyLock::force(&LIBRARY_PLACES);
         SEES_STREAMS.fetch_or(stdio::wrap_writes(), SeqCst);
         LOG.iter().zip(log).for_each(|(to, it)| to.store(it, SeqCst));
+        keeping_errno(|| with_log(i64::MAX, attempt::follow));
     }
 }
 
@@ -217,6 +218,9 @@ fn saved(
     (dir, path): Place,
     is_excused: fn(&Shown) -> bool,
 ) -> Option<Option<Claim>> {
+    if !attempt::may_change() {
+        return None;
+    }
     let save = || {
         let shown = shown();
         let [pool, record, next] = shown.undo_log.each_ref().map(|it| it.load(SeqCst));

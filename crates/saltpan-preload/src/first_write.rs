@@ -8,10 +8,12 @@ use std::ffi::{CStr, c_int, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use libc::syscall;
+use saltpan_proto::preload::FileUse;
 
-use crate::file_log;
 use crate::next::{Next, interpose};
 use crate::support::keeping_errno;
+use crate::undo::Change;
+use crate::{attempt, file_log};
 
 // From fcntl.h.
 const F_SETSIG: c_int = 10;
@@ -43,8 +45,11 @@ pub fn defer(file: c_int) {
 pub fn may_write(file: c_int) -> bool {
     // SAFETY: the call takes no memory.
     let is_marked = || unsafe { syscall(libc::SYS_fcntl, file, F_GETSIG) == MARK.into() };
-    if !file_log::is_kept() || !keeping_errno(is_marked) {
+    if !file_log::is_kept() {
         return true;
+    }
+    if !keeping_errno(is_marked) {
+        return attempt::may_write(file);
     }
     let is_saved = file_log::is_saved_through(file);
     if is_saved {
@@ -86,6 +91,17 @@ static FIND_EARLY: extern "C" fn() = {
     find
 };
 
+fn may_map(file: c_int) -> bool {
+    // SAFETY: the call takes no memory.
+    let writes = || unsafe { syscall(libc::SYS_fcntl, file, libc::F_GETFL) } as c_int & libc::O_ACCMODE == libc::O_RDWR;
+    if !file_log::is_kept() || !keeping_errno(writes) {
+        return true;
+    }
+    let (change, own) =
+        (Change { maps: true, ..FileUse::Write.into() }, c"".as_ptr().expose_provenance());
+    may_write(file) && file_log::undoable(change, file as usize, own, || 0) == 0
+}
+
 macro_rules! mapping {
     ($($name:ident),+) => {$(
         /// Stores make no call, and `mprotect` can allow them later. So any shared mapping counts as a write.
@@ -93,7 +109,7 @@ macro_rules! mapping {
         unsafe extern "C" fn $name(
             at: usize, len: usize, rights: c_int, flags: c_int, file: c_int, offset: libc::off_t,
         ) -> *mut c_void {
-            if flags & libc::MAP_SHARED != 0 && file >= 0 && !may_write(file) {
+            if flags & libc::MAP_SHARED != 0 && file >= 0 && !may_map(file) {
                 return libc::MAP_FAILED;
             }
             // SAFETY: the program's call, passed on to a function of this type or to the kernel.

@@ -13,6 +13,7 @@
 
 mod advice;
 mod aio;
+mod attempt;
 mod bounce;
 mod callers;
 mod client;

@@ -32,6 +32,8 @@ pub struct Change {
     pub has_made: bool,
     /// Whether it changes only the mode or the group.
     pub sets_rights: bool,
+    /// Whether it maps a file that has been saved, so that later stores pass no wrapper.
+    pub maps: bool,
 }
 
 impl Change {
@@ -43,6 +45,7 @@ impl Change {
             may_only_read: false,
             has_made: false,
             sets_rights: false,
+            maps: false,
         }
     }
 
@@ -258,6 +261,13 @@ pub fn save(
         };
         match found {
             Some(file) if change.sets_rights => log.save_rights(real, was, &file).map(|()| false),
+            Some(file) if change.maps => {
+                let [copy, mapped] = ["copy", "mapped"].map(|it| Name::of_file(&file, it));
+                if log.has(&copy) && log.put(&mapped, real)? {
+                    sync(&log.folder)?;
+                }
+                Ok(false)
+            }
             Some(file) if change.links => {
                 log.put(&Name::of_file(&file, "from"), real).map(|_| false)
             }

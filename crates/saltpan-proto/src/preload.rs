@@ -5,6 +5,7 @@
 use std::ffi::{CStr, c_void};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
+use std::time::Duration;
 
 /// The name of the preloaded library's [`Interface`]. Change its number with the interface.
 pub const SYMBOL: &CStr = c"saltpan_preload_10";
@@ -115,6 +116,8 @@ pub struct Shown {
     pub pid: AtomicU32,
     /// Whether that process is in a repeatable block.
     pub is_repeatable: AtomicBool,
+    /// The number of the job's attempt, from when the team has its record. Zero before.
+    pub attempt: AtomicU64,
 }
 
 /// Where the log's first page has the path of the folder that holds the undo logs. A zero ends it.
@@ -127,11 +130,22 @@ pub const UNDO_BASE_OFFSET: usize = 256;
 /// It counts only while there is a `*.THREAD.by` of the same stem: a call that fails takes its own away.
 /// `DEVICE-INODE.mode` has such a text for a file or folder whose mode or group has been set.
 /// `DEVICE-INODE.link` is a hard link to a file that has lost its name, and `DEVICE-INODE.copy` a copy of
-/// one that may have been overwritten, or could not be linked. `INODE.own` marks a folder that the step has
+/// one that may have been overwritten, or could not be linked. `DEVICE-INODE.mapped` says that such a file
+/// was mapped. `INODE.own` marks a folder that the step has
 /// made and moved, `INODE.remade` one that a rollback has made again, and `*.seen` an attempt that has
 /// rolled back before its ranks' start. `*.from` has the name that a hard link was made from.
 /// Only the preloaded library reads the rest: `*.len` has the first length of a file with several names, and `*.gone` a removed folder.
 pub const UNDO_PREFIX: &str = ".saltpan-undo-";
+
+/// Begins the names of what restarts leave beside the undo logs. `POOL-RECORD` follows.
+pub const ASIDE_PREFIX: &str = ".saltpan-undone-";
+
+/// Ends the name of a file whose length is the number of the job's latest attempt, from the second on.
+/// No process of an earlier attempt may change a file. It outlasts the job, since a paused one may too.
+pub const ATTEMPTS_SUFFIX: &str = "-attempts";
+
+/// How long a process goes on writing to open files after a look at that file. A restart waits this out.
+pub const WRITE_LEASE: Duration = Duration::from_millis(100);
 
 /// What a name had before it was first changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,13 +1,15 @@
 //! Keeps what a rollback takes out of files, in case someone else wrote it, even on a disk that is full.
 
 use std::fs::File;
-use std::io::{Error, ErrorKind, Read, Result, Seek, SeekFrom, Write};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{Error, ErrorKind, Result, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
 
+use crate::attempts::Attempt;
 use crate::rights::open_up_folder;
 use crate::undo_notes::open;
 
@@ -21,19 +23,24 @@ pub(crate) fn lacks_room(error: &Error) -> bool {
     )
 }
 
-/// Copies a file's bytes from an offset on into an empty one. Holes stay holes.
-pub(crate) fn copy_sparsely(from: &Path, offset: u64, mut to: &File) -> Result<()> {
-    let (mut from, mut at) = (open(from, OFlags::RDONLY, 0)?, offset);
+/// Copies a file's bytes from an offset on into an empty one, while the attempt lasts. Holes stay holes.
+pub(crate) fn copy_sparsely(from: &Path, offset: u64, to: &File, attempt: &Attempt) -> Result<()> {
+    let (from, mut at) = (open(from, OFlags::RDONLY, 0)?, offset);
+    let mut room = vec![0; PIECE_BYTES as usize];
     loop {
-        let start = match fs::seek(&from, fs::SeekFrom::Data(at)) {
+        at = match fs::seek(&from, fs::SeekFrom::Data(at)) {
             Err(Errno::NXIO) => break,
             start => start?,
         };
-        at = fs::seek(&from, fs::SeekFrom::Hole(start))?;
-        from.seek(SeekFrom::Start(start))?;
-        to.seek(SeekFrom::Start(start - offset))?;
-        std::io::copy(&mut (&from).take(at - start), &mut to)?;
+        let end = fs::seek(&from, fs::SeekFrom::Hole(at))?;
+        while at < end {
+            let piece = &mut room[..(end - at).min(PIECE_BYTES) as usize];
+            from.read_exact_at(piece, at)?;
+            attempt.check()?;
+            at += rustix::io::pwrite(to, piece, at - offset)? as u64;
+        }
     }
+    attempt.check()?;
     Ok(fs::ftruncate(to, from.metadata()?.len().saturating_sub(offset))?)
 }
 
@@ -44,6 +51,7 @@ pub(crate) struct Aside<'a> {
     pub path: &'a Path,
     /// The outermost new folder that it is in, or else itself. Nothing may be left in such a folder.
     pub outermost: &'a Path,
+    pub attempt: &'a Attempt,
 }
 
 impl Aside<'_> {
@@ -59,14 +67,19 @@ impl Aside<'_> {
     pub fn take(&self) -> Result<()> {
         // A folder that changes its parent is written to.
         open_up_folder(self.path);
-        match fs::rename(self.path, self.place()?) {
-            // It stays on its own file system.
+        let place = self.place()?;
+        self.attempt.check()?;
+        match fs::rename(self.path, &place) {
+            // It stays on its own file system, in a private folder, since the one that it leaves may be.
             Err(Errno::XDEV) => {
                 let mut name = self.folder.file_name().unwrap_or_default().to_owned();
-                name.push(format!("-{}", self.number));
+                // Others can see the first folder's name by now, and must not guess this one.
+                name.push(format!("-{:x}", RandomState::new().hash_one(self.number)));
                 let beside = self.outermost.with_file_name(name);
+                fs::mkdir(&beside, Mode::RWXU)?;
+                let beside = beside.join(self.path.file_name().unwrap_or_default());
                 fs::rename(self.path, &beside)?;
-                Ok(fs::symlink(beside, self.place()?)?)
+                Ok(fs::symlink(beside, place)?)
             }
             moved => Ok(moved?),
         }
@@ -88,7 +101,7 @@ impl Aside<'_> {
             return Ok(());
         }
         let place = self.place_from(offset)?;
-        copy_sparsely(self.path, offset, &Self::create(&place)?)
+        copy_sparsely(self.path, offset, &Self::create(&place)?, self.attempt)
             .inspect_err(|_| _ = fs::unlink(&place))
     }
 
@@ -104,6 +117,7 @@ impl Aside<'_> {
                 Self::create(&place)?.write_all(&piece).inspect_err(|_| _ = fs::unlink(&place))
             };
             let is_kept = keep().is_ok();
+            self.attempt.check()?;
             fs::ftruncate(file, start)?;
             if !is_kept {
                 keep().inspect_err(|_| _ = file.write_all_at(&piece, start))?;

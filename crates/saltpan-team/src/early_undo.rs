@@ -12,6 +12,7 @@ use saltpan_client::{Expected, Pool, Reason, Result, Revision, Transaction};
 use crate::checkpoint::Checkpoint;
 use crate::environment::{self, Keeping, Origin};
 use crate::fence::Fence;
+use crate::record::Plan;
 use crate::undo::{self, UndoLogs};
 
 /// After this a rank starts all the same, and waits where the team forms.
@@ -20,12 +21,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// For a rank that is about to run its command. `connect` reaches its node.
 pub fn undo_before_start(connect: impl FnOnce() -> Result<Pool>) -> Result<()> {
-    let Ok(Origin { rank, keeping: Keeping::Launcher { fence, .. }, .. }) =
+    let Ok(Origin { rank, keeping: Keeping::Launcher { fence, team }, .. }) =
         Origin::of_this_process()
     else {
         return Ok(());
     };
-    let logs = UndoLogs::new(undo::base(), fence.pool, fence.record);
+    let logs = UndoLogs::new(undo::base(), fence.pool, fence.record, Plan::attempt_of(&team));
     let attempt = fence.version.0;
     if !fence.is_restart || !environment::may_restart() || logs.unseen_by(attempt).is_empty() {
         return Ok(());

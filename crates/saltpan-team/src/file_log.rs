@@ -166,13 +166,15 @@ pub(crate) fn is_followed() -> bool {
     local().is_followed
 }
 
-/// Those of this rank's job. The preloaded library writes none before [`keep_undo_log`].
-pub(crate) fn undo_logs(pool: PoolId, record: ArrayId) -> Option<UndoLogs> {
+/// Those of this rank's job. The preloaded library writes none before [`keep_undo_log`], but from now on
+/// it refuses changes once a later attempt has begun.
+pub(crate) fn undo_logs(pool: PoolId, record: ArrayId, attempt: u32) -> Option<UndoLogs> {
     let (log, mut base) = (log()?, vec![0; PAGE_BYTES as usize - UNDO_BASE_OFFSET]);
     rustix::io::pread(log.file()?.0, &mut base[..], UNDO_BASE_OFFSET as u64).ok()?;
     log.shown.undo_log.iter().zip([pool.0, record.0, 0]).for_each(|(to, it)| to.store(it, SeqCst));
+    log.shown.attempt.store(attempt.into(), SeqCst);
     let base = base.split(|&byte| byte == 0).next()?;
-    Some(UndoLogs::new(OsStr::from_bytes(base).into(), pool, record))
+    Some(UndoLogs::new(OsStr::from_bytes(base).into(), pool, record, attempt))
 }
 
 /// Changes to files go to the undo log of so many committed steps from now on, or to none.

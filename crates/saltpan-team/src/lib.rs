@@ -10,6 +10,7 @@
 //! (`trail`), find the same arrays (`targets`), and have the same [`Variables`].
 
 mod aside;
+mod attempts;
 mod channel;
 mod checkpoint;
 mod early_undo;

@@ -76,6 +76,11 @@ impl Plan {
         TeamSpec { key, size: self.ranks, join_timeout_ms: None }
     }
 
+    /// The attempt whose [`Self::team`] has this key.
+    pub(crate) fn attempt_of(team: &str) -> u32 {
+        team.rsplit_once('#').and_then(|it| it.1.parse().ok()).unwrap_or(0)
+    }
+
     /// Whether it is not the Slurm job's that has its id now, but an earlier one's.
     pub fn is_of_other_job(&self, own: &Submission) -> bool {
         match &self.submission {
@@ -255,7 +260,7 @@ impl Record {
 
     /// For the launcher of a job that has finished: deletes the undo log of the code after its last loop.
     pub fn discard_undo_log(&self, pool: &Pool) -> Result<()> {
-        let logs = UndoLogs::new(undo::base(), pool.id(), self.array.id);
+        let logs = UndoLogs::new(undo::base(), pool.id(), self.array.id, self.plan.attempt);
         self.progress(pool).map(|it| logs.discard(it.total_steps))
     }
 

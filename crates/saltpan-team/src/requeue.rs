@@ -182,7 +182,7 @@ impl<'a> Run<'a> {
         let record = record.ok_or(Break::Superseded)?;
         let fence = record.fence(&pool)?.ok_or(Break::Superseded)?;
         let ended = Plan { has_ended: true, ..plan };
-        let undo = file_log::undo_logs(fence.pool, fence.record);
+        let undo = file_log::undo_logs(fence.pool, fence.record, attempt);
         super::exit::set_last_duty(Box::new(move || {
             record.replace(&pool, &ended)?;
             file_log::keep_undo_log(None);

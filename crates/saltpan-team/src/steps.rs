@@ -17,7 +17,7 @@ use crate::environment::{self, Keeping};
 use crate::inputs::{self, Inputs, Opening};
 use crate::looks::{self, Looks};
 use crate::overtaking::{self, Report, Watch};
-use crate::record::{Fence, Phase, Record};
+use crate::record::{Fence, Phase, Plan, Record};
 use crate::requeue::Run;
 use crate::shared_outputs::{self, FileReport};
 use crate::step::Step;
@@ -217,8 +217,13 @@ impl Steps {
         inputs::restore(seen, notes.0, self.opening.clone());
         outputs::restore(notes.1);
         (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
+        let attempt = match &self.keeping {
+            Keeping::Launcher { team, .. } => Plan::attempt_of(team),
+            _ if !self.is_restartable => 0,
+            _ => Record::parse_own(pool.open(checkpoint.path())?)?.plan.attempt,
+        };
         drop(checkpoint);
-        self.undo = file_log::undo_logs(fence.pool, fence.record);
+        self.undo = file_log::undo_logs(fence.pool, fence.record, attempt);
         if self.is_restartable && fence.is_restart {
             let roll_back = || saltpan_client::guard::exempt(|| self.roll_back(&pool));
             let undone = from_rank_0(channel, Op::Broadcast { root: 0 }, || unlogged(roll_back))?;
@@ -237,6 +242,7 @@ impl Steps {
         let (Some(undo), steps) = (self.undo.clone(), self.progress.total_steps) else {
             return Ok(Vec::new());
         };
+        undo.shut_earlier_out();
         let undone = undo.come_or_gone(steps).into_iter().map(OsString::from).collect();
         if undo.has(steps) {
             // This fails if that step has committed after all, or a later attempt has begun.

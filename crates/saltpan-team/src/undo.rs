@@ -8,19 +8,27 @@
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{File, Metadata};
+use std::hash::{BuildHasher, RandomState};
 use std::io::{BufRead, BufReader, Result};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use rustix::fs::{self, Access, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps};
+use rustix::fs::{
+    self, Access, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps, XattrFlags,
+};
 use saltpan_client::{ArrayId, PoolId};
-use saltpan_proto::preload::{UNDO_PREFIX, Was};
+use saltpan_proto::preload::{ASIDE_PREFIX, UNDO_PREFIX, WRITE_LEASE, Was};
 
 use crate::aside::{Aside, copy_sparsely, lacks_room};
+use crate::attempts::Attempt;
+use crate::record::own_uid;
 use crate::rights::Rights;
 use crate::undo_notes::{Note, entries, open};
 use crate::unlogged::unlogged;
+
+const ACL: &str = "system.posix_acl_access";
+const MAX_ACL_BYTES: usize = 64 << 10;
 
 /// Where a job that starts here keeps its undo logs: the working folder, or home if that is read-only.
 pub(crate) fn base() -> PathBuf {
@@ -38,11 +46,21 @@ pub(crate) fn put_back(aside: &Path) -> String {
 pub(crate) struct UndoLogs {
     base: PathBuf,
     job: String,
+    attempt: Attempt,
 }
 
 impl UndoLogs {
-    pub fn new(base: PathBuf, pool: PoolId, record: ArrayId) -> Self {
-        Self { base, job: format!("{:x}-{:x}", pool.0, record.0) }
+    pub fn new(base: PathBuf, pool: PoolId, record: ArrayId, attempt: u32) -> Self {
+        let job = format!("{:x}-{:x}", pool.0, record.0);
+        Self { attempt: Attempt::new(&base, &job, attempt), base, job }
+    }
+
+    /// Keeps the earlier attempts from changing files, and waits until their leases have run out. If the
+    /// folder does not take the mark, it takes no new undo log either, without which a step changes no file.
+    pub fn shut_earlier_out(&self) {
+        if self.attempt.begin().is_ok() {
+            std::thread::sleep(WRITE_LEASE);
+        }
     }
 
     /// That of what was done after so many steps had committed, if a file was changed then.
@@ -67,8 +85,7 @@ impl UndoLogs {
     /// Those changes will stand.
     pub fn discard(&self, steps: u64) {
         if let Some(folder) = self.folder(steps) {
-            entries(&folder).unwrap_or_default().iter().for_each(|it| _ = fs::unlink(it));
-            let _ = fs::rmdir(folder);
+            remove(&folder, || true);
         }
     }
 
@@ -101,7 +118,10 @@ impl UndoLogs {
 
     /// Undoes them, and ends the log. Gives the folder of what it has set aside, if there is any.
     pub fn roll_back(&self, steps: u64) -> std::result::Result<Option<PathBuf>, String> {
-        self.put_back(steps).inspect(|_| self.discard(steps))
+        let aside = self.put_back(steps)?;
+        // A later attempt's log of the same step has the same name.
+        self.folder(steps).inspect(|it| remove(it, || self.attempt.check().is_ok()));
+        Ok(aside)
     }
 
     /// Likewise, but the log stays.
@@ -113,13 +133,18 @@ impl UndoLogs {
                  not be undone: {error}; mend that, and carry the job on"
             )
         };
+        self.attempt.begin().map_err(|error| failed(&self.base, error))?;
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
-        let aside = self.base.join(format!(".saltpan-undone-{}-{now_ms}", self.job));
+        // Another user must not guess it, and make it first.
+        let secret = RandomState::new().hash_one(now_ms);
+        let aside = self.base.join(format!("{ASIDE_PREFIX}{}-{now_ms}-{secret:x}", self.job));
         let mut notes = read_notes(&log).map_err(|error| failed(&log, error))?;
         let then = log.metadata().map_err(|error| failed(&log, error))?;
         // What is new goes first, each folder after its files. Then a folder comes back before its files.
         notes.sort_by(|a, b| b.path.cmp(&a.path));
         let rights = Rights::read(&log, &notes).map_err(|error| failed(&log, error))?;
+        let attempt = &self.attempt;
+        attempt.check().map_err(|error| failed(&log, error))?;
         rights.open_up();
         let (old, new): (Vec<_>, Vec<_>) = notes.iter().partition(|it| it.existed());
         let made = BTreeSet::from_iter(new.iter().map(|it| &*it.path));
@@ -127,14 +152,23 @@ impl UndoLogs {
             new.iter().chain(old.iter().rev()).enumerate().try_for_each(|(number, note)| {
                 let outermost = note.path.ancestors().filter(|it| made.contains(it)).last();
                 let outermost = outermost.unwrap_or(&note.path);
-                let aside = Aside { folder: &aside, number, path: &note.path, outermost };
+                let aside = Aside { folder: &aside, number, path: &note.path, outermost, attempt };
                 note.undo(&log, &aside).map_err(|error| failed(&note.path, error))
             });
+        attempt.check().map_err(|error| failed(&log, error))?;
         rights.put_back();
         undone?;
         let changed = notes.iter().flat_map(|it| it.path.ancestors().take(2));
         changed.chain([&*log]).for_each(|path| backdate(path, &then));
         Ok(aside.exists().then_some(aside))
+    }
+}
+
+fn remove(log: &Path, may_go_on: impl Fn() -> bool) {
+    let all = entries(log).unwrap_or_default();
+    all.iter().take_while(|_| may_go_on()).for_each(|it| _ = fs::unlink(it));
+    if may_go_on() {
+        let _ = fs::rmdir(log);
     }
 }
 
@@ -149,6 +183,7 @@ fn read_notes(log: &Path) -> Result<Vec<Note>> {
 
 impl Note {
     fn undo(&self, log: &Path, aside: &Aside<'_>) -> Result<()> {
+        aside.attempt.check()?;
         let now = self.path.symlink_metadata().ok();
         // The step's own may have got the inode of one that it removed.
         let is_same = |it: &Metadata| {
@@ -177,7 +212,7 @@ impl Note {
 
     /// `is_same` says whether the name has the file that it had, if it has any.
     fn restore(&self, log: &Path, is_same: Option<bool>, aside: &Aside<'_>) -> Result<()> {
-        let [link, copy] = ["link", "copy"].map(|kind| {
+        let [link, copy, mapped] = ["link", "copy", "mapped"].map(|kind| {
             let path = log.join(format!("{}-{}.{kind}", self.device, self.inode));
             path.symlink_metadata().is_ok().then_some(path)
         });
@@ -207,30 +242,29 @@ impl Note {
             is_same.map(|_| aside.take()).transpose()?;
             match (&link, &copy) {
                 (Some(link), _) => fs::link(link, &self.path)?,
-                (None, Some(copy)) => self.make_from(copy)?,
+                (None, Some(copy)) => self.make_from(copy, aside.attempt)?,
                 (None, None) => {}
             }
         }
-        if let Some(copy) = copy
-            && !are_equal(&copy, &self.path)?
-        {
-            match aside.copy_from(0) {
-                // The log's copy takes the name, which needs no room.
-                Err(error)
-                    if lacks_room(&error)
-                        && self.path.metadata()?.nlink() == 1 + u64::from(link.is_some()) =>
-                {
-                    self.give_rights(&open(&copy, OFlags::RDONLY, 0)?);
-                    aside.take()?;
-                    fs::link(&copy, &self.path)?;
-                }
+        let has_one_name = || {
+            let links = 1 + u64::from(link.is_some());
+            self.path.metadata().is_ok_and(|it| it.nlink() == links)
+        };
+        match &copy {
+            Some(copy) if mapped.is_some() && has_one_name() && self.may_be_replaced() => {
+                self.replace(copy, aside)?
+            }
+            Some(copy) if !are_equal(copy, &self.path)? => match aside.copy_from(0) {
+                Err(error) if lacks_room(&error) && has_one_name() => self.replace(copy, aside)?,
                 copied => {
                     let file = copied.and_then(|()| self.open_to_write())?;
+                    aside.attempt.check()?;
                     fs::ftruncate(&file, 0)?;
-                    copy_sparsely(&copy, 0, &file)?;
+                    copy_sparsely(copy, 0, &file, aside.attempt)?;
                     file.sync_data()?;
                 }
-            }
+            },
+            _ => {}
         }
         if self.path.symlink_metadata()?.len() > self.bytes {
             let file = self.open_to_write()?;
@@ -238,15 +272,44 @@ impl Note {
                 Err(error) if lacks_room(&error) => aside.move_from(&file, self.bytes)?,
                 copied => copied?,
             }
+            aside.attempt.check()?;
             fs::ftruncate(&file, self.bytes)?;
             file.sync_data()?;
         }
         Ok(())
     }
 
-    fn make_from(&self, copy: &Path) -> Result<()> {
+    /// Whether the name still has the step's file, and another can take its place with the same owner.
+    fn may_be_replaced(&self) -> bool {
+        self.path.metadata().is_ok_and(|it| it.ino() == self.inode && it.uid() == own_uid())
+            && self.path.parent().is_some_and(|it| fs::access(it, Access::WRITE_OK).is_ok())
+    }
+
+    /// Gives the name another file, which no mapping of an earlier attempt reaches.
+    fn replace(&self, copy: &Path, aside: &Aside<'_>) -> Result<()> {
+        let mut acl = vec![0; MAX_ACL_BYTES];
+        let acl = fs::getxattr(&self.path, ACL, &mut acl[..]).map(|len| &acl[..len]);
+        aside.take()?;
+        match self.make_from(copy, aside.attempt) {
+            // The log's copy takes the name, which needs no room.
+            Err(error) if lacks_room(&error) => {
+                let _ = fs::unlink(&self.path);
+                self.give_rights(&open(copy, OFlags::RDONLY, 0)?);
+                fs::link(copy, &self.path)?;
+            }
+            made => made?,
+        }
+        match acl {
+            Ok(acl) => fs::setxattr(&self.path, ACL, acl, XattrFlags::empty())?,
+            // The folder may have given the new file one.
+            Err(_) => _ = fs::removexattr(&self.path, ACL),
+        }
+        Ok(())
+    }
+
+    fn make_from(&self, copy: &Path, attempt: &Attempt) -> Result<()> {
         let file = open(&self.path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL, 0o600)?;
-        copy_sparsely(copy, 0, &file)?;
+        copy_sparsely(copy, 0, &file, attempt)?;
         self.give_rights(&file);
         file.sync_all()
     }

@@ -13,7 +13,7 @@ import threading
 import types
 import warnings
 import weakref
-from collections.abc import Callable, Collection, Iterable, MappingView
+from collections.abc import Callable, Collection, Iterable, Iterator, MappingView
 from dataclasses import dataclass
 from typing import Any
 
@@ -24,6 +24,7 @@ from saltpan._memory import process_limit_bytes
 from saltpan._native import hash_bytes
 from saltpan._node import Node, Pin
 from saltpan._restarts.files import is_open_to_write
+from saltpan._restarts.handles import UnseenError, contents_of, holds_nothing, is_within
 from saltpan.transaction import Transaction
 
 UNKNOWN = -1
@@ -33,32 +34,15 @@ MAX_BYTES = 1 << 30
 _OBJECT_BYTES = 4096
 """A visit to an object counts as much as this."""
 _SMALL_BYTES = 1 << 16
+_MAX_LOCKED_BYTES = 1 << 28
+"""A larger array that is read-only is believed to stay so, since to hash it would take too long."""
 
 _SCALARS = frozenset([type(None), type(...), bool, int, float, complex, str, bytes])
 _CACHED: type = type(functools.cache(len))
-_HANDLES = (
-    *("saltpan._native", "saltpan._watched_dict", "saltpan.batch", "saltpan.pool", "saltpan.teams"),
-    *("_struct", "_thread", "asyncio", "concurrent", "logging", "socket", "sqlite3", "threading"),
-    *("multiprocessing.pool", "multiprocessing.synchronize", "distributed", "mpi4py", "numba.core"),
-    *("matplotlib", "rich", "tqdm"),
-)
-"""Modules whose objects stand for connections, locks or displays, and hold no results."""
-_OF_PROCESSES = (
-    "concurrent.futures.process.ProcessPoolExecutor",
-    "multiprocessing.connection.Connection",
-    "multiprocessing.pool.Pool",
-)
-"""Classes that stand for other processes, whose variables cannot be seen."""
 _OWN_ATTRIBUTES = frozenset(["dtype", "id", "name", "ndim", "node", "scratch"])
 _FILE_LIBRARIES = ("h5netcdf", "h5py", "netCDF4")
 
 _identities: dict[int, tuple[weakref.ref[Any], int]] = {}
-
-
-@functools.cache
-def is_of_handles(module: str | None) -> bool:
-    """Whether a restarted program makes this module's objects anew, with no harm."""
-    return any(f"{module}.".startswith(f"{name}.") for name in _HANDLES)
 
 
 @dataclass
@@ -79,10 +63,6 @@ def forget_lazy_arrays() -> None:
     _unloaded.clear()
 
 
-class _UnknownError(Exception):
-    pass
-
-
 class Fingerprints:
     """Digests objects at one moment. All that it digests may take `MAX_BYTES` together."""
 
@@ -99,6 +79,7 @@ class Fingerprints:
         self._room_bytes = MAX_BYTES
         self._array_room_bytes = process_limit_bytes() // 4
         """More may have spilled, and would be read back from the pool at every step."""
+        self._most_locked_bytes = min(_MAX_LOCKED_BYTES, process_limit_bytes() // 16)
         self._arrays: dict[int, tuple[Any, int]] = {}
         self._seen: dict[int, tuple[Any, int]] = {}
         """With the objects, so that no id is used again."""
@@ -129,7 +110,7 @@ class Fingerprints:
     def _spend(self, size_bytes: int) -> None:
         self._room_bytes -= size_bytes
         if self._room_bytes < 0:
-            raise _UnknownError
+            raise UnseenError
 
     def _hash(self, plain: Any) -> int:
         # Later versions of the format refer back to objects that occur twice.
@@ -192,16 +173,17 @@ class Fingerprints:
             return value.version
         if issubclass(kind, Transaction):
             return self._each(value._ranges)
-        if hasattr(kind, "add_done_callback"):  # A future of any library has one result.
+        # A future of any library has one result.
+        if hasattr(kind, "add_done_callback") or hasattr(kind, "successful"):
             return _identity(value)
         if kind is _CACHED and self._is_own(value.__module__):
             return value.cache_info().misses, self._digest(value.__wrapped__)
         if issubclass(kind, threading.local):
             return self._digest(vars(value))
-        if f"{kind.__module__}.{kind.__name__}" in _OF_PROCESSES:
-            raise _UnknownError
-        if is_of_handles(kind.__module__) or issubclass(kind, property | weakref.ref):
+        if issubclass(kind, property | weakref.ref):
             return None
+        if contents := contents_of(value):
+            return self._digest(contents(value))
         return self._other(value, kind)
 
     def _added(self, value: Any) -> tuple[int, ...]:
@@ -236,8 +218,9 @@ class Fingerprints:
         if kind.__module__.startswith("scipy.sparse.") and isinstance(parts[2], dict):
             return self._digest({k: v for k, v in parts[2].items() if not k.startswith("_has_")})
         items = [list(it or ()) for it in parts[3:5]]
-        # The program's own class may leave attributes out of its pickles.
-        own = object.__getstate__(value) if self._is_own(kind.__module__) else None
+        # The program's own class may leave attributes out of pickles, and an iterator its place.
+        has_more = self._is_own(kind.__module__) or hasattr(kind, "__next__")
+        own = object.__getstate__(value) if has_more else None
         return self._each([*parts[:3], *items, own])
 
     def _open_file(self, handle: Any, library: str) -> Any:
@@ -248,7 +231,7 @@ class Fingerprints:
         if not (hasattr(type(part), "file") and part):
             return None
         if part.file.mode != "r":
-            raise _UnknownError
+            raise UnseenError
         return part.file.filename, handle.name
 
     def _netcdf(self, handle: Any) -> Any:
@@ -262,9 +245,9 @@ class Fingerprints:
         if not root.isopen():
             return None
         if is_written := self._is_written(root.filepath()):
-            raise _UnknownError
-        in_memory = group.variables.values() if is_written is None else ()
-        return root.filepath(), group.path, handle.name, self._each(it[...] for it in in_memory)
+            raise UnseenError
+        in_memory = _netcdf_contents(root) if is_written is None else ()
+        return root.filepath(), group.path, handle.name, self._each(in_memory)
 
     def _zarr(self, value: Any) -> Any:
         """Where it is stored, and for a store in memory, all that it holds."""
@@ -305,7 +288,11 @@ class Fingerprints:
 
     def _generator(self, generator: Any) -> Any:
         frame = generator.gi_frame
-        if frame is None or generator.gi_running or is_of_handles(frame.f_globals.get("__name__")):
+        if (
+            frame is None
+            or generator.gi_running
+            or frame.f_globals.get("__name__") == "saltpan.teams"
+        ):
             return None
         # Only the collector sees the iterators of its open `for` statements.
         held = gc.get_referents(generator)
@@ -322,17 +309,21 @@ class Fingerprints:
     def _elements(self, array: NDArray[Any]) -> int:
         owner = _owner(array)
         memory = getattr(owner.base, "obj", owner.base)
-        is_elsewhere = is_of_handles(type(memory).__module__)
-        is_fixed = not (array.flags.writeable or owner.flags.writeable)
-        if is_elsewhere or (is_fixed and array.nbytes > _SMALL_BYTES):
-            start = array.__array_interface__["data"][0] - owner.__array_interface__["data"][0]
-            return self._hash((_identity(owner), start, array.strides))
         plain = array.view(np.ndarray)
         plain = plain[(*(slice(None if stride else 1) for stride in plain.strides), ...)]
-        if plain.nbytes > self._array_room_bytes:
-            raise _UnknownError
-        self._spend(plain.nbytes)
-        self._array_room_bytes -= plain.nbytes
+        is_locked = not (array.flags.writeable or owner.flags.writeable)
+        # A program may unlock an array only to change it.
+        is_fixed = is_locked and (plain.dtype.hasobject or _is_constant(memory))
+        most_bytes = _SMALL_BYTES if is_fixed else self._most_locked_bytes
+        is_in_pool = is_within(type(memory).__module__, "saltpan")
+        if is_in_pool or (is_locked and plain.nbytes > most_bytes):
+            start = array.__array_interface__["data"][0] - owner.__array_interface__["data"][0]
+            return self._hash((_identity(owner), start, array.strides))
+        if not is_locked:
+            if plain.nbytes > self._array_room_bytes:
+                raise UnseenError
+            self._spend(plain.nbytes)
+            self._array_room_bytes -= plain.nbytes
         if plain.dtype.hasobject:
             return self._hash(self._each(plain.flat))
         digest, plain = 0, plain.T if plain.flags.fnc else plain
@@ -342,6 +333,15 @@ class Fingerprints:
         for piece in pieces:
             digest = hash_bytes(piece.ravel().view(np.uint8).data, digest)
         return digest
+
+
+def _netcdf_contents(group: Any) -> Iterator[Any]:
+    yield group.path, {name: len(it) for name, it in group.dimensions.items()}
+    for holder in group, *group.variables.values():
+        yield holder.name, {name: holder.getncattr(name) for name in holder.ncattrs()}
+    yield from (it[...] for it in group.variables.values())
+    for subgroup in group.groups.values():
+        yield from _netcdf_contents(subgroup)
 
 
 def _cell_contents(cell: Any) -> Any:
@@ -356,7 +356,7 @@ def shared_memory(value: Any) -> Any:
     if isinstance(value, np.ndarray):
         return _owner(value) if _owner(value).flags.writeable else None
     library = type(value).__module__.partition(".")[0]
-    is_handle = is_of_handles(type(value).__module__) or library in ("saltpan", *_FILE_LIBRARIES)
+    is_handle = holds_nothing(value) or library in ("saltpan", *_FILE_LIBRARIES)
     is_constant = type(value) in _SCALARS or isinstance(value, np.ufunc)
     return value if _is_changeable(value) and not (is_handle or is_constant) else None
 
@@ -365,6 +365,14 @@ def _is_changeable(value: Any) -> bool:
     hashing: object = type(value).__hash__
     is_code = isinstance(value, type | types.FunctionType | types.ModuleType)
     return hashing in (None, object.__hash__) and not is_code
+
+
+def _is_constant(memory: Any) -> bool:
+    """Whether an array over this object can never be made writable."""
+    try:
+        return memoryview(memory).readonly
+    except TypeError:
+        return False
 
 
 def _owner(array: NDArray[Any]) -> NDArray[Any]:
@@ -386,7 +394,7 @@ def _position(file: Any) -> int | None:
     if not file.closed and file.seekable() and file.writable():
         file.flush()  # What a committed step has written must outlive the process.
     if not file.closed and not file.seekable() and file.readable():
-        raise _UnknownError  # A pipe has a position, but does not tell it.
+        raise UnseenError  # A pipe has a position, but does not tell it.
     if file.closed or not file.seekable() or "a" in str(getattr(file, "mode", "")):
         return None
     return None if getattr(file, "name", "") in ("<stdout>", "<stderr>") else int(file.tell())

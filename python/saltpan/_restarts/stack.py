@@ -15,8 +15,8 @@ import numpy as np
 
 from saltpan._native import hash_bytes
 from saltpan._node import Node
-from saltpan._restarts.fingerprint import is_of_handles
 from saltpan._restarts.flow import Flow, Reads, Site, Way, flow_of
+from saltpan._restarts.handles import is_within
 from saltpan._restarts.modules import is_own, namespace, own_modules, own_packages
 
 Key = tuple[str, ...]
@@ -32,6 +32,11 @@ _GENERATORS = "<random>"
 """That of the global random generators."""
 _SEVERAL = "several statements"
 
+_GO_BETWEENS = (
+    *("saltpan.teams", "rich", "tqdm"),
+    *("asyncio", "concurrent", "distributed", "matplotlib", "multiprocessing.pool", "threading"),
+)
+"""Modules that hand a loop's steps on, or call for them, and are not the program's for that."""
 _MAPPING_LIBRARIES = ("concurrent", "joblib", "multiprocessing", "numpy", "pandas", "xarray")
 _TUPLE_ITERATOR: type = type(iter(()))
 
@@ -124,7 +129,7 @@ class Stack:
         """`loop` is the loop's own frame."""
         frames = list(_callers(loop))
         count = next((n + 1 for n, it in enumerate(frames) if not _is_iterator(it)), len(frames))
-        drivers = [it for it in frames[:count] if not is_of_handles(_module(it))]
+        drivers = [it for it in frames[:count] if not is_within(_module(it), *_GO_BETWEENS)]
         own_packages.update({_module(it).partition(".")[0] for it in drivers} - {"saltpan"})
         own = [*drivers, *(it for it in frames[count:] if is_own(_module(it)))]
         self._frames = {_scope(it, depth): _Frame.of(it) for depth, it in enumerate(own[::-1])}

@@ -158,6 +158,8 @@ class Variables:
                 with contextlib.suppress(ImportError):  # The step may have changed `sys.path`.
                     importlib.import_module(module)
         expected, now = self._expected(), self._look(stack)
+        # Those of the modules that were just imported were bound by a step in the first attempt.
+        self._born |= {key for key in now if key[:2] not in self._at_entry}
         now |= self._sharing(stack)
         unread: Collection[Key] = ()
         live = ahead = stack.liveness(is_done=is_done)
@@ -448,7 +450,8 @@ def _describe(keys: list[Key], now: dict[Key, _Sight]) -> str:
     return (
         f"it cannot tell whether steps change {_listed(keys)}; make a large array read-only, make "
         "an output file in `team.once()` and open it in each step, start workers and pipes in each "
-        f"step, or {way} if no step passes anything on in it"
+        f"step, take inputs by `step.number` and not from an iterator, or {way} if no step passes "
+        "anything on in it"
     )
 
 

@@ -1,8 +1,7 @@
 //! The thread that follows a job's plan on one node.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::os::unix::net::UnixListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
@@ -19,9 +18,11 @@ use saltpan_team::{Restarts, rank_variables};
 
 pub use super::decision::LOST_AFTER;
 use super::decision::{CRASHED_AFTER, Decider, Disruption, Heard, Limits, Status};
+use super::descendants::Lineage;
 use super::launch::{Launch, Site};
 use super::output::Output;
 use super::ranks::{Mpi, Ranks, Standing};
+use super::sockets;
 
 /// What the agents of one process share.
 pub struct Job {
@@ -94,7 +95,7 @@ pub struct Agent {
     is_retired: AtomicBool,
     has_left: AtomicBool,
     /// Keeps a second launcher from starting the same ranks.
-    _claim: UnixDatagram,
+    _claim: Option<UnixListener>,
 }
 
 /// What an agent remembers from one tick to the next.
@@ -116,7 +117,7 @@ impl Agent {
     pub fn start_all(job: &Arc<Job>) -> Result<Vec<Arc<Self>>> {
         let agent = |site: &Site| {
             let name = digest([job.launch.id.clone().into(), site.socket.clone().into()]);
-            let claim = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(name)?);
+            let claim = sockets::claim(&name);
             let problem =
                 || format!("node {} has two launchers; use --ntasks-per-node=1", site.node);
             Ok(Arc::new(Self {
@@ -146,6 +147,10 @@ impl Agent {
             old.signal(Signal::KILL);
             drop(std::thread::Builder::new().spawn(|| drop(old)));
         }
+    }
+
+    pub fn spare_descendants(&self) {
+        self.ranks.lock().iter_mut().for_each(Ranks::spare_descendants);
     }
 
     /// It starts and reports nothing more. Gives the ranks that it has.
@@ -319,18 +324,18 @@ impl Agent {
         let mpi = self.job.launch.args.mpi.then(|| self.mpi(pool, &record.plan)).transpose()?;
         let (launch, mut ranks) = (&self.job.launch, self.ranks.lock());
         if !self.is_retired.load(SeqCst) {
-            let team = record.plan.team();
+            let (team, lineage) = (record.plan.team(), Lineage::choose());
             let restarts = Restarts {
                 are_allowed: record.plan.is_restartable,
                 every: launch.args.restart_every,
             };
             let command = |rank| {
-                let mut command = launch.rank_command(&self.site);
+                let mut command = launch.rank_command(&self.site, lineage);
                 command.envs(rank_variables(&team, rank, fence, restarts));
                 (rank, command)
             };
-            *ranks =
-                Some(Ranks::new(record.plan.attempt, own.into_iter().map(command).collect(), mpi)?);
+            let commands = own.into_iter().map(command).collect();
+            *ranks = Some(Ranks::new(record.plan.attempt, commands, lineage, mpi)?);
         }
         Ok(())
     }

@@ -9,8 +9,7 @@ use std::ffi::OsString;
 use std::io::{self, IoSlice, IoSliceMut, PipeWriter, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -20,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, send, sendmsg, sockopt,
+    SendAncillaryMessage, SendFlags, recvmsg, send, sendmsg,
 };
 use rustix::process::{self, Pid, Signal};
 use saltpan_proto::codec;
@@ -28,6 +27,7 @@ use saltpan_proto::preload::MPI_RANK_VARIABLES;
 use serde::{Deserialize, Serialize};
 use signal_hook::iterator::Signals;
 
+use super::sockets::{self, is_own};
 use super::watchdog::start_watchdog;
 
 /// How long one end waits for the other: to listen, to take the command, or to exit once it is killed.
@@ -46,13 +46,8 @@ struct Order {
     variables: Vec<(OsString, Option<OsString>)>,
 }
 
-fn address(world: &str, rank: u32) -> io::Result<SocketAddr> {
-    SocketAddr::from_abstract_name(format!("saltpan-rank-{world}-{rank}"))
-}
-
-/// Anyone on the machine can reach an abstract socket, or take its name.
-fn is_own(stream: &UnixStream) -> bool {
-    sockopt::socket_peercred(stream).is_ok_and(|it| it.uid == process::geteuid())
+fn stem(world: &str, rank: u32) -> String {
+    format!("saltpan-rank-{world}-{rank}")
 }
 
 /// The agent's end.
@@ -83,7 +78,7 @@ impl Guest {
             args: command.get_args().map(OsString::from).collect(),
             variables: own.map(|(name, value)| (name, Some(value))).chain(given).collect(),
         };
-        let listener = UnixListener::bind_addr(&address(world, rank)?)?;
+        let listener = sockets::listen(&stem(world, rank))?;
         listener.set_nonblocking(true)?;
         Ok(Self::Awaited { listener, order: codec::encode(&order).to_vec(), pipes })
     }
@@ -169,10 +164,9 @@ fn connect(world: &str) -> Result<UnixStream> {
     let rank = names.find_map(|name| std::env::var(name).ok()?.parse().ok());
     let rank =
         rank.context("this MPI launcher does not tell a task its rank; use mpiexec or srun")?;
-    let (address, started) = (address(world, rank)?, Instant::now());
+    let (stem, started) = (stem(world, rank), Instant::now());
     loop {
-        if let Ok(stream) = UnixStream::connect_addr(&address) {
-            ensure!(is_own(&stream), "another user has taken the socket of rank {rank}");
+        if let Some(stream) = sockets::find(&stem) {
             return Ok(stream);
         }
         ensure!(
@@ -187,7 +181,7 @@ fn connect(world: &str) -> Result<UnixStream> {
 pub fn run_task(world: &str) -> Result<()> {
     let mut stream = connect(world)?;
     let (order, [out, errors]) = take_over(&stream).context("this rank cannot start")?;
-    let (mut signals, watchdog) = (Signals::new(PASSED_ON)?, start_watchdog()?);
+    let (mut signals, watchdog) = (Signals::new(PASSED_ON)?, start_watchdog(None)?);
     let group = Pid::from_child(&watchdog);
     let pass_on = move |number| {
         Signal::from_named_raw(number).inspect(|&it| _ = process::kill_process_group(group, it));

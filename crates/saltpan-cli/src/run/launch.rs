@@ -14,6 +14,7 @@ use saltpan_proto::preload::{
 use saltpan_team::record::Submission;
 
 use super::RunArgs;
+use super::descendants::Lineage;
 use super::ranks::FILES_LIMIT;
 use super::world::{LOCAL_HOST, Request};
 use crate::standin::StandIns;
@@ -141,10 +142,11 @@ impl Launch {
     }
 
     /// What starts one rank, but for the variables that say which.
-    pub fn rank_command(&self, site: &Site) -> Command {
+    pub fn rank_command(&self, site: &Site, lineage: Option<Lineage>) -> Command {
         let mut command = Command::new(&self.program);
         crate::preload::set_environment(command.arg("exec"), &self.environment);
         command.arg(format!("--rank-files={}", *FILES_LIMIT));
+        command.args(lineage.map(|it| format!("--rank-lineage={it}")));
         if site.is_stand_in {
             command.args(["--node", &site.node.to_string()]);
         }

@@ -11,11 +11,13 @@
 mod admission;
 mod agent;
 mod decision;
+mod descendants;
 mod guest;
 mod launch;
 mod output;
 mod placement;
 mod ranks;
+mod sockets;
 mod watchdog;
 mod world;
 
@@ -35,6 +37,7 @@ use saltpan_team as team;
 use saltpan_team::record::{Phase, Plan, Record};
 
 use self::agent::{Agent, Job};
+pub use self::descendants::Lineage;
 pub use self::guest::run_task;
 use self::launch::Launch;
 pub use self::ranks::become_rank;
@@ -122,6 +125,10 @@ pub fn run(target: &Target, mut args: RunArgs) -> Result<()> {
     let job = Arc::new(Job::new(launch, plan)?);
     let agents = Agent::start_all(&job)?;
     let ended = supervise(&job, &agents, &signal);
+    // What a finished job has left running in a session of its own is meant to stay.
+    if job.newest().0.phase == Phase::Finished {
+        agents.iter().for_each(|agent| agent.spare_descendants());
+    }
     stop(&agents, Signal::TERM);
     job.output.finish();
     ended

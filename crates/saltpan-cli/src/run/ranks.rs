@@ -12,6 +12,7 @@ use saltpan_client::{Complaint, Complaints};
 use saltpan_proto::team::{Break, Progress};
 use serde::{Deserialize, Serialize};
 
+use super::descendants::Lineage;
 use super::guest::Guest;
 use super::output::{Output, Relay};
 use super::watchdog::start_watchdog;
@@ -30,7 +31,8 @@ pub static FILES_LIMIT: LazyLock<u64> = LazyLock::new(|| {
 
 /// What a rank does before it runs its program. If the launcher did it between `fork` and `exec`, each
 /// start would copy the mappings of two threads for every earlier rank.
-pub fn become_rank(files_limit: u64) -> io::Result<()> {
+pub fn become_rank(files_limit: u64, lineage: Option<Lineage>) -> io::Result<()> {
+    lineage.map(Lineage::join).transpose()?;
     process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let limit = Rlimit { current: Some(files_limit), ..process::getrlimit(Resource::Nofile) };
     Ok(process::setrlimit(Resource::Nofile, limit)?)
@@ -105,11 +107,13 @@ struct Rank {
     exit: Option<(Instant, ExitStatus)>,
 }
 
-/// Dropping it kills the ranks and their children.
+/// Dropping it kills the ranks and all that they have started.
 pub struct Ranks {
     pub attempt: u32,
     waiting: VecDeque<(u32, Command)>,
     watchdog: Option<Child>,
+    /// `None` once those outside the watchdog's group may stay.
+    lineage: Option<Lineage>,
     ranks: Vec<Rank>,
     mpi: Option<Mpi>,
     world: Option<World>,
@@ -126,12 +130,14 @@ impl Ranks {
     pub fn new(
         attempt: u32,
         waiting: VecDeque<(u32, Command)>,
+        lineage: Option<Lineage>,
         mpi: Option<Mpi>,
     ) -> io::Result<Self> {
         Ok(Self {
             attempt,
             waiting,
             watchdog: None,
+            lineage,
             ranks: Vec::new(),
             mpi,
             world: None,
@@ -155,7 +161,7 @@ impl Ranks {
     }
 
     fn group(&mut self) -> io::Result<i32> {
-        let watchdog = self.watchdog.take().map_or_else(start_watchdog, Ok)?;
+        let watchdog = self.watchdog.take().map_or_else(|| start_watchdog(self.lineage), Ok)?;
         Ok(self.watchdog.insert(watchdog).id().cast_signed())
     }
 
@@ -261,6 +267,10 @@ impl Ranks {
         Some(Failure::plain(status, words, WORLD_AGE_MS))
     }
 
+    pub fn spare_descendants(&mut self) {
+        self.lineage = None;
+    }
+
     pub fn signal(&self, signal: Signal) {
         self.world.iter().for_each(World::silence);
         for rank in &self.ranks {
@@ -271,6 +281,9 @@ impl Ranks {
         // The watchdog has not been waited for, so the group's number is still its own.
         if let Some(watchdog) = &self.watchdog {
             let _ = process::kill_process_group(Pid::from_child(watchdog), signal);
+        }
+        if signal == Signal::KILL {
+            self.lineage.into_iter().for_each(Lineage::kill);
         }
     }
 }
