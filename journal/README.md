@@ -16,6 +16,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [what-a-restart-reads](what-a-restart-reads.md) | Which names, files, pipes and workers must a restart find unchanged? |
 | [one-key-for-each-dimension](one-key-for-each-dimension.md) | Which steps of two files are the same? |
 | [repeats-by-labels-and-keys](repeats-by-labels-and-keys.md) | How does the pool know an append that Dask makes again? |
+| [receipts-follow-their-rows](receipts-follow-their-rows.md) | What becomes of a key when its rows are cut, restored or cloned? |
 | [changes-to-copies](changes-to-copies.md) | What becomes of a change to a pickled write view, or to an attribute's value? |
 | [one-rule-for-the-mount](one-rule-for-the-mount.md) | How does no reader of a mounted file carry on after a failed read? |
 | [rights-follow-ids](rights-follow-ids.md) | Who may read a deleted array, and how does the pool know a view's holder? |
@@ -1154,6 +1155,14 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REC31](bug-REC31-a-copy-captures-a-node-that-lacks-members.md) | A copy captures a node that lacks some members |
 | [REC32](bug-REC32-a-returning-voter-waited-to-join.md) | A voter that came back from a history that was given up did not join |
 | [ARR8](bug-ARR8-a-repeated-task-fails-an-import.md) | A repeated Dask task fails an import |
+| [ADT1](bug-ADT1-keys-vouched-for-rows-that-were-cut.md) | Keys vouched for rows that were cut |
+| [K120](bug-K120-keys-did-not-survive-a-restore.md) | Keys did not survive a restore, a backup or a clone |
+| [RKD8](bug-RKD8-a-rewriting-append-forgot-keys.md) | An append that rewrote a dataset forgot its arrays' keys |
+| [RKD9](bug-RKD9-a-datasets-keys-went-with-its-first-variable.md) | A dataset's keys went with its first variable |
+| [EXT4](bug-EXT4-a-step-of-the-clock-repeated-a-write.md) | A step of the leader's clock had a delayed write made twice |
+| [K125](bug-K125-a-part-of-an-aborted-batch-was-committed.md) | A part of an aborted batch was said to be committed |
+| [K119](bug-K119-dask-repeated-an-augmented-assignment.md) | Dask repeated `array[...] += 1` |
+| [K121](bug-K121-joblibs-workers-filled-a-copy.md) | Joblib's workers filled a copy of a write view |
 
 The designs and checks that several of them share:
 

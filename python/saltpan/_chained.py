@@ -9,6 +9,7 @@ import dis
 import functools
 import sys
 from collections import defaultdict
+from itertools import pairwise
 from types import CodeType
 from typing import Any
 
@@ -54,6 +55,24 @@ def check_copy_is_kept(problem: str = _LOST, *, is_call: bool = False) -> None:
     givers = _CALLING if is_call else _INDEXING
     if caller is not None and caller.f_lasti in _changed_copies(caller.f_code, givers):
         raise TypeError(problem)
+
+
+def is_augmented_assignment() -> bool:
+    """For a `__setitem__`: whether its caller's statement is like `array[0] += 1`."""
+    caller = sys._getframe(1).f_back
+    return caller is not None and caller.f_lasti in _augmented_stores(caller.f_code)
+
+
+@functools.lru_cache(maxsize=1024)
+def _augmented_stores(code: CodeType) -> frozenset[int]:
+    """The offsets of the instructions that store what an operator in place has given."""
+    steps = (it for it in dis.get_instructions(code) if it.opname not in ("SWAP", "EXTENDED_ARG"))
+    return frozenset(
+        offset
+        for last, each in pairwise(steps)
+        if each.opname in _STORING and last.opname == "BINARY_OP" and last.argrepr.endswith("=")
+        for offset in _with_caches(code, each.offset)
+    )
 
 
 @functools.lru_cache(maxsize=1024)

@@ -18,13 +18,11 @@ from numpy.typing import NDArray
 
 from saltpan import _cf, _encoding, _native
 from saltpan._access import STICKY, Info
+from saltpan._receipt_tables import NOTE_KEY, ORIGIN_KEY
 from saltpan.array import Array
 from saltpan.errors import NotFound, PermissionDenied
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
-
-ORIGIN_KEY = "rewritten"
-"""In the storage of an array that an append has rewritten: its id, and that of the first one."""
 
 
 @dataclass
@@ -279,7 +277,8 @@ def _variable(path: str, array: Array, info: _native.ArrayInfo) -> Variable:
         None if info.dims is None else (*info.dims,),
         _encoding.decode_attrs(info.storage),
     )
-    storage.pop(ORIGIN_KEY, None)
+    for key in (NOTE_KEY, ORIGIN_KEY):
+        storage.pop(key, None)
     return Variable(
         path,
         dims,

@@ -6,6 +6,7 @@ fills it would fill only that copy, and the transaction would commit without its
 
 import functools
 import importlib
+import pickle
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -27,7 +28,7 @@ def is_in_a_write_view(array: NDArray[Any]) -> bool:
 def receive(copy: NDArray[Any]) -> NDArray[Any]:
     """Pickles of write views name this function. The copy stays sealed if it is passed on."""
     install()
-    have_dask_pickle_views()
+    have_libraries_pickle_views()
     _RECEIVED.add(seal(copy))
     return copy
 
@@ -59,14 +60,32 @@ def install() -> None:
     _native.set_array_method("__reduce_ex__", reduce)
 
 
-def have_dask_pickle_views() -> None:
-    """`scatter` has a serializer of its own for arrays. If that declines, Dask pickles them."""
+def have_libraries_pickle_views() -> None:
+    """Dask's `scatter` and joblib have their own ways to send arrays."""
     if hasattr(sys.modules.get("distributed"), "Client"):  # It may be half imported.
         _wrap_dasks_serializers()
+    if hasattr(sys.modules.get("joblib"), "Parallel"):
+        _wrap_joblibs_reducer()
+
+
+@functools.cache
+def _wrap_joblibs_reducer() -> None:
+    """It copies a large array to a file, which workers map in the caller's `mmap_mode`."""
+    reducer = importlib.import_module("joblib._memmapping_reducer").ArrayMemmapForwardReducer
+    usual = reducer.__call__
+
+    @functools.wraps(usual)
+    def reduce(self: Any, array: NDArray[Any]) -> Any:
+        is_pickled = self._mmap_mode != "r" and _must_arrive_sealed(array)
+        return array.__reduce_ex__(pickle.DEFAULT_PROTOCOL) if is_pickled else usual(self, array)
+
+    reducer.__call__ = reduce
 
 
 @functools.cache
 def _wrap_dasks_serializers() -> None:
+    """If the one for arrays declines, Dask pickles them."""
+
     def serialize(usual: Callable[..., Any], array: NDArray[Any], context: Any = None) -> Any:
         if _must_arrive_sealed(array):
             raise NotImplementedError

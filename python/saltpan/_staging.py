@@ -15,11 +15,12 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from saltpan import _access, _dataset, _encoding, _locks, _native
+from saltpan import _access, _dataset, _encoding, _inheritance, _locks, _native
 from saltpan._advice import command
 from saltpan._dataset import Dataset, Variable, lineage, reopen
 from saltpan._hidden import RESUMABLE_PREFIX as RESUMABLE_PREFIX
 from saltpan._indexing import slabs
+from saltpan._receipt_tables import ORIGIN_KEY, origin_of
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import (
@@ -170,17 +171,20 @@ class Stage:
         self,
         pairs: Sequence[tuple[Array, Array]],
         convert: Callable[[Array, NDArray[Any]], NDArray[Any]] = lambda _, values: values,
+        scope: int | None = None,
     ) -> Iterator[None]:
         """Copy each stored array, given as a snapshot has it, to the start of a longer one.
 
         The stored arrays stay locked during the block, which is to commit the revision. That
         replaces them, and is refused if they change after the lock is taken. The longer ones have
         the snapshot's length and attributes, so a change to those before then is refused here.
+
+        They inherit the receipts of keys. `scope` is that of the append's own key, if it has one.
         """
         live = [reopen(old) for old, _ in pairs]
         with _locks.locked(lock := self.pool.transaction(*(each.update() for each in live))):
             self.revision.expect_locked(lock)
-            infos = [each._describe() for each in live]
+            infos, tables = [each._describe() for each in live], _inheritance.Tables(self.pool)
             for source, now, (old, new) in zip(live, infos, pairs, strict=True):
                 # Appends take no lock, and locks go with their node.
                 self.revision.expect(now.id, now.name, entry=lock.version, bytes=lock.version)
@@ -192,9 +196,14 @@ class Stage:
                 for slab in slabs(old.shape, old.dtype.itemsize, _COPIED_BYTES):
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
                     new._assign(fence.attach(new.write(index)), convert(old, source[index]))
+                group = nearest_group(self.pool, now.name.rpartition("/")[0])
+                receipts = tables.receipts(now, group.id if group else None, lock.version or 0)
+                if scope is not None and scope not in receipts.scopes:
+                    receipts = receipts._replace(scopes=(*receipts.scopes, scope))
+                _inheritance.hand_on(receipts, new, now.mode)
                 self.revision.expect(new._id, new.name)
                 storage = _encoding.decode_attrs(new._describe().storage)
-                storage[_dataset.ORIGIN_KEY] = [new._id, origin_of(old)]
+                storage[ORIGIN_KEY] = [new._id, origin_of(then)]
                 text = _encoding.encode_attrs(storage)
                 self.revision.edit("SetStorage", name=new.name, storage=text)
             names = {new.name: old.name for old, new in pairs}
@@ -256,15 +265,6 @@ def stage(
             if not is_kept:
                 with contextlib.suppress(Error):  # What is left is removed as abandoned.
                     _remove(pool, held)
-
-
-def origin_of(array: Array) -> int:
-    """The id that a variable had before any append rewrote it.
-
-    A restore copies the note of that too, so it counts only in the array that it names.
-    """
-    own, origin = _encoding.decode_attrs(array._describe().storage).get(_dataset.ORIGIN_KEY, (0, 0))
-    return int(origin) if own == array._id else array._id
 
 
 def resumable_home(pool: Pool, key: str) -> str:

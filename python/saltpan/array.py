@@ -16,13 +16,14 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from saltpan import _encoding, _html, _indexing, _masks, _memory, _native
-from saltpan._chained import ReadOnlyRows, check_copy_is_kept
+from saltpan._chained import ReadOnlyRows, check_copy_is_kept, is_augmented_assignment
 from saltpan._client import Client
 from saltpan._dask import may_be_given_up
 from saltpan._failover import outliving_its_node
 from saltpan._keys import Key, text_of
 from saltpan._node import Node, Pin
 from saltpan._points import Box, Points, VectorIndexer
+from saltpan._receipt_tables import Guarded
 from saltpan._revision import Revision
 from saltpan._unsaved import Handed
 from saltpan.account import format_bytes
@@ -68,6 +69,8 @@ class Array(Node[_native.ArrayInfo]):
         self.ndim = len(info.shape)
         self.scratch = info.scratch
         self._fill = info.fill
+        self._guarded = Guarded.of(info) if info.attrs else None
+        """What keys need to know of it, unless it was listed without its texts."""
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -232,8 +235,9 @@ class Array(Node[_native.ArrayInfo]):
         The commit picks their place, and puts it in the transaction's `appended_at`.
 
         A key's receipt is in the same commit, and guards that whole transaction. It takes 16 bytes
-        of your quota. It lasts through moves and truncations, until the array is deleted or
-        replaced, as by a restore.
+        of your quota. It goes wherever its rows go: through moves, clones, backups and restores.
+        If a truncation or a restore takes those rows away, the key can be used again. If one may
+        have taken only a part, the key raises `ValueError`.
 
         Args:
             rows: How many.
@@ -336,7 +340,9 @@ class Array(Node[_native.ArrayInfo]):
         """
         write = self.write(index)
         values = _masks.plain(values, self.dtype, lambda: self.attrs)
-        if values.nbytes <= _SMALL_WRITE_BYTES and not may_be_given_up():
+        if may_be_given_up():
+            write._builds_on_stored = is_augmented_assignment()
+        elif values.nbytes <= _SMALL_WRITE_BYTES:
             # Nobody sees this transaction open, so its commit may take the lock: one log entry.
             # That is refused if the lock is held for long, and may use a shape that is out of date.
             write._may_defer_lock, started = True, time.monotonic()
@@ -438,12 +444,16 @@ class Array(Node[_native.ArrayInfo]):
         if pattern not in ("sequential", "random"):
             raise ValueError(f"pattern must be 'sequential' or 'random', not {pattern!r}")
         parsed = _indexing.parse(index, self.ndim)
-        is_random, own_key = pattern == "random", self._key(key)
+        first_axis = parsed.axes[0] if parsed.axes else (None, None, 1)
+        is_random, own_key = pattern == "random", self._key(key, first_axis)
         declared = Range(self, intent, parsed, 0, sweeps, is_random, own_key, allow_repeats)
         return Transaction(self._client, [declared], timeout, single=True)
 
-    def _key(self, key: str | int | None) -> Key | None:
-        return None if key is None else Key(self._id, self.name, text_of(key))
+    def _key(self, key: str | int | None, updated: _indexing.Axis | None = None) -> Key | None:
+        if key is None:
+            return None
+        text, guarded = text_of(key), self._guarded or Guarded.of(self._describe())
+        return Key(self._id, self.name, text, (guarded,), rows=updated)
 
     def _gather(self, index: Any) -> Any:
         with outliving_its_node():

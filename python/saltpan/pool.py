@@ -359,8 +359,8 @@ class Pool(Client):
         It raises `NotFound` for one that was given up when the directory was rebuilt, and
         `OutcomeUnknown` for one that is among the `doubts`.
 
-        A read-only transaction counts as committed. Of a batch's part this says only whether it was
-        staged, and a part of an unsaved step raises `ValueError`.
+        A read-only transaction counts as committed. A staged part counts so while its batch is
+        open, and then shares the batch's outcome. A part of an unsaved step raises `ValueError`.
         """
         return self._connection().outcome(id)
 

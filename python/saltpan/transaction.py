@@ -20,9 +20,10 @@ from saltpan._client import Client
 from saltpan._dask import check_not_given_up, without_holding_a_thread
 from saltpan._failover import watch_views
 from saltpan._indexing import Axis, Index
-from saltpan._keys import Key
-from saltpan._pickling import have_dask_pickle_views
+from saltpan._keys import Claim, Key
+from saltpan._pickling import have_libraries_pickle_views
 from saltpan._points import Offsets, Points
+from saltpan._receipt_tables import Span
 from saltpan._reruns import at_most_once
 from saltpan._worker_tokens import worker_condition
 from saltpan.errors import OutcomeUnknown, Unavailable
@@ -180,6 +181,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
         self._may_defer_lock = False
         self._is_fenced = False
         """Whether its commit is refused anyway once another Dask task has done its work."""
+        self._builds_on_stored = False
+        """Whether it is a `write` that would not leave the same values if it were made again."""
         self._revision: str | None = None
         self._open: _Open | None = None
         self._begun: tuple[str, int, list[list[int]]] | None = None
@@ -225,7 +228,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         try:
             opened = self._begin()
             watch_views(opened)
-            have_dask_pickle_views()
+            have_libraries_pickle_views()
             arrays = tuple(self._view(opened, *numbered) for numbered in enumerate(self.shapes))
             return cast(Views_co, arrays[0] if self._single else arrays)
         except BaseException:
@@ -328,19 +331,11 @@ class Transaction(_native.Scope, Generic[Views_co]):
         pins = (getattr(declared.array, "_pin", None) for declared in self._ranges)
         place = at and min((it.place for it in pins if it and it.place is not None), default=None)
 
-        buckets = {key: Range(key.table(connection), "update", key.bucket) for key in self._keys}
-        ranges = (*self._ranges, *buckets.values())
-
-        def begin(timeout: float | None) -> _native.Transaction:
-            return connection.begin(ranges, at, timeout, self._batch, self._may_defer_lock, place)
-
-        locks = any(each.intent in ("write", "update") for each in ranges)
-        native = without_holding_a_thread(begin, self._timeout) if locks else begin(self._timeout)
+        claims = [Claim(connection, key) for key in self._keys]
+        native = None
+        while native is None:
+            native = self._begin_claiming(connection, claims, at, place)
         try:
-            if locks and not self._is_fenced:
-                check_not_given_up()
-            for number, key in enumerate(buckets, len(self._ranges)):
-                key.leave_receipt(native, number)
             begun, opened = (native.id, native.version, native.shapes), _Open(native, connection)
             # Another thread may have entered it meanwhile. Python switches threads only at calls
             # and loops, so there must be none between this test and the assignment.
@@ -351,6 +346,33 @@ class Transaction(_native.Scope, Generic[Views_co]):
             native.abort()  # Dropping it would, but the traceback keeps it.
             raise
         return opened
+
+    def _begin_claiming(
+        self,
+        connection: _native.Connection,
+        claims: Sequence[Claim],
+        at: int | None,
+        place: int | None,
+    ) -> _native.Transaction | None:
+        """None if a bucket has a receipt that no longer counts. That claim has then moved on."""
+        ranges: list[Range | Span] = [*self._ranges, *(each.bucket for each in claims)]
+
+        def begin(timeout: float | None) -> _native.Transaction:
+            return connection.begin(ranges, at, timeout, self._batch, self._may_defer_lock, place)
+
+        locks = any(each.intent in ("write", "update") for each in ranges)
+        native = without_holding_a_thread(begin, self._timeout) if locks else begin(self._timeout)
+        try:
+            if locks and not self._is_fenced:
+                check_not_given_up()
+            numbered = enumerate(claims, len(self._ranges))
+            if all(claim.leave_receipt(native, number) for number, claim in numbered):
+                return native
+        except BaseException:
+            native.abort()  # Dropping it would, but the traceback keeps it.
+            raise
+        native.abort()
+        return None
 
     def _opened(self) -> _Open:
         if self._open is None:
@@ -400,6 +422,8 @@ class Transaction(_native.Scope, Generic[Views_co]):
             if not (self._keys or all(each.allow_repeats for each in adding)):
                 id, is_part = self._batch or self.id, bool(self._batch)
                 once = at_most_once(self._pool, id, is_part=is_part, is_anonymous=True)
+            elif self._builds_on_stored:
+                once = at_most_once(self._pool, self.id)
             self._result.commit(
                 opened.native, self._revision, must_ask=is_append, pool=pool, once=once
             )

@@ -34,6 +34,11 @@ def update(pool, batch=None, **how):
         row += 1
 
 
+def augmented(pool):
+    """K119."""
+    pool.open("d/v")[:1] += 1
+
+
 def in_a_batch(pool):
     with pool.batch() as batch:
         append(pool, batch)
@@ -129,6 +134,7 @@ CHANGES = {
     "delayed": lambda pool: delayed(pool, key="k"),
     "append": append,
     "update": update,
+    "augmented": augmented,
     "batch": in_a_batch,
     "thread": lambda pool: ThreadPoolExecutor(1).submit(append, pool).result(),
     "dataset": dataset,
@@ -209,6 +215,20 @@ def test_a_retry_makes_what_its_first_run_aborted_or_only_assigned(pool, client,
 
     client.submit(task, retries=1).result(120)
     assert total(pool) == 7
+
+
+@pytest.mark.open_bug("K119")
+@pytest.mark.parametrize("how", ["read and assigned", "a new key in each run"])
+def test_a_repeat_that_looks_like_new_work_is_not_made(pool, client, tmp_path, how):
+    def task():
+        if how == "read and assigned":
+            pool.open("d/v")[:] = pool.open("d/v")[:] + 1
+        else:
+            append(pool, key=uuid4().hex)
+        fail_once(tmp_path / "ran")
+
+    client.submit(task, retries=1).exception(120)
+    assert total(pool) == 1
 
 
 def test_a_task_that_is_submitted_anew_appends_again(pool, client):

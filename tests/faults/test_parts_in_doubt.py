@@ -1,5 +1,6 @@
 """The answer to a part's end call is lost with its node (SVT6)."""
 
+import contextlib
 import pickle
 import signal
 import time
@@ -46,3 +47,16 @@ def test_only_the_doubt_of_its_own_part_is_a_refusal_from_any_process(pool, whos
         error.batch = {"own": batch.id, "another batch's": "1-1-1"}.get(whose)
         raise pickle.loads(pickle.dumps(error))
     assert a[0] == 0
+
+
+@pytest.mark.parametrize("outcome", ["committed", "refused"])
+def test_a_part_shares_the_outcome_of_its_batch(pool, outcome: str) -> None:
+    """K125."""
+    a = pool.create("a", 1, "i8")
+    with contextlib.suppress(KeyError), pool.batch() as batch:
+        with (part := pool.transaction(a.update(), batch=batch)) as (n,):
+            n += 1
+        assert pool.outcome(part.id) == "committed"
+        if outcome == "refused":
+            raise KeyError
+    assert (pool.outcome(part.id), a[0]) == (outcome, outcome == "committed")

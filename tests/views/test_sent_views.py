@@ -1,5 +1,6 @@
 """A worker that fills its copy of a write view raises, and one that reads it gets its values."""
 
+import contextlib
 import copy
 import ctypes
 import multiprocessing
@@ -19,6 +20,11 @@ FILL = np.ndarray.fill
 
 def by_joblib(function, calls):
     return joblib.Parallel(2)(joblib.delayed(function)(*each) for each in calls)
+
+
+def by_joblibs_files(function, calls):
+    """K121."""
+    return joblib.Parallel(2, mmap_mode="r+")(joblib.delayed(function)(*each) for each in calls)
 
 
 def by_a_pool(method):
@@ -53,6 +59,7 @@ def by_scatter(function, calls):
 
 
 WAYS = {"joblib": by_joblib, "dask": by_dask, "scatter": by_scatter}
+WAYS |= {"joblib, r+": by_joblibs_files}
 WAYS |= {f"pool, {it}": by_a_pool(it) for it in ("fork", "spawn")}
 WAYS |= {f"executor, {it}": by_an_executor(it) for it in ("fork", "spawn")}
 
@@ -134,3 +141,23 @@ def test_only_the_bytes_of_an_open_write_view_arrive_read_only(pool, protocol):
     assert is_writable_once_sent(row)
     code = "import pickle, sys; print(pickle.load(sys.stdin.buffer).sum())"
     assert subprocess.check_output([sys.executable, "-c", code], input=sent) == b"18.0\n"
+
+
+def fill_by_address(row):
+    ctypes.memmove(row.ctypes.data, (ones := np.ones_like(row)).ctypes.data, ones.nbytes)
+
+
+@pytest.mark.open_bug("K121")
+@pytest.mark.parametrize("how", ["compiled code", "from_array"])
+def test_values_that_workers_store_in_a_copy_are_committed_or_refused(pool, how):
+    array = pool.create("out", (2, 4), "f4")
+    with contextlib.suppress(ValueError):
+        with array.write() as y:
+            if how == "from_array":
+                filled = da.from_array(y, (1, 4)).map_blocks(
+                    lambda it: it.fill(1) or it, dtype="f4"
+                )
+                filled.compute()
+            else:
+                by_a_pool("spawn")(fill_by_address, [(row,) for row in y])
+        assert (array[:] == 1).all()

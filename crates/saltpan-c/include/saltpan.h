@@ -377,7 +377,7 @@ void saltpan_end_repeatable(saltpan_team *team);
 /* ---- Outcomes ---- */
 
 /* The final word on a transaction or a batch, from any node: `committed` becomes 1 or 0.
- * For a part, 1 means only that it was staged: it is saved if its batch commits too. */
+ * While its batch is open, 1 says of a part that it is staged. It then shares the batch's outcome. */
 saltpan_status saltpan_outcome(saltpan_pool *pool, const char *id, int *committed);
 
 #ifdef __cplusplus

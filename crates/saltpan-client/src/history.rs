@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use saltpan_proto::history::{History, LoggedCommit, MAX_HISTORIES};
 use saltpan_proto::local::{Call, Reply};
+use saltpan_proto::receipts::{ReceiptPage, ReceiptQuery};
 use saltpan_proto::schedule::ScheduleInfo;
 
 use crate::wire::unpack;
@@ -61,6 +62,16 @@ impl Pool {
 
     fn histories(&self, arrays: &[ArrayId]) -> Result<Vec<Result<History>>> {
         unpack!(self.call(Call::Histories { arrays: arrays.into() })?, Reply::Histories(it) => it)
+    }
+
+    /// What the receipts in a table still vouch for. `None` until the upgrade from release 0.4 is finalized.
+    pub fn receipts(&self, query: ReceiptQuery) -> Result<Option<ReceiptPage>> {
+        unpack!(self.call(Call::Receipts(query))?, Reply::Receipts(it) => it)
+    }
+
+    /// The newest version that is known to be a day old, or 0.
+    pub fn day_old_version(&self) -> Result<Version> {
+        unpack!(self.call(Call::DayOld)?, Reply::DayOld(it) => it)
     }
 
     /// Every user's schedules of snapshots.

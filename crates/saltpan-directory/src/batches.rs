@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use roaring::RoaringTreemap;
 use saltpan_proto::directory::{LockOwner, SeenLength};
 use saltpan_proto::{
     ArrayId, Error, Incarnation, NodeId, Reason, Result, Tile, TxnId, User, Version,
@@ -48,6 +49,9 @@ pub(crate) struct Batch {
     pub replaced_bytes: u64,
     /// For each array, the length that the `update` ranges of its records depend on, or [`SEVERAL_LENGTHS`].
     pub lengths: BTreeMap<ArrayId, SeenLength>,
+    /// The sequence numbers of the parts that it has staged, which are refused if it is.
+    #[serde(default)]
+    pub parts: BTreeMap<(NodeId, Incarnation), RoaringTreemap>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +105,7 @@ impl Batch {
             outlines: BTreeMap::new(),
             replaced_bytes: 0,
             lengths: BTreeMap::new(),
+            parts: BTreeMap::new(),
         }
     }
 

@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use saltpan_proto::directory::{Applied, Command, Maintenance, Member, Membership, NodeState};
+use saltpan_proto::release::Gate;
 use saltpan_proto::{
     ArrayId, Error, ForcedRecoveries, Garbage, Incarnation, NodeId, Result, TxnId, Version,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::ages::Ages;
 use crate::arrays::Arrays;
 use crate::batches::Batches;
 use crate::budget::{LOCKING, PUBLISHING, StepBudget};
@@ -56,6 +58,8 @@ pub struct Directory {
     pub(crate) forced_after_term: u64,
     #[serde(default)]
     pub(crate) stores: Stores,
+    #[serde(default)]
+    pub(crate) ages: Ages,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -178,6 +182,7 @@ impl Directory {
     /// A copy to encode while this one goes on changing. The maps and series are shared, not copied.
     pub fn freeze(&self) -> Frozen {
         Frozen(Self {
+            ages: self.ages.clone(),
             version: self.version,
             nodes: self.nodes.clone(),
             catalog: self.catalog.clone(),
@@ -377,7 +382,12 @@ impl Directory {
             }
             Maintenance::Overtake { txn } => return self.overtake(txn, budget),
             Maintenance::Drained { node, incarnation } => self.drained(node, incarnation),
-            Maintenance::Tick { elapsed_s } => self.outcomes.tick(elapsed_s),
+            Maintenance::Tick { elapsed_s } => {
+                self.outcomes.tick(elapsed_s);
+                if self.membership().format.allows(Gate::Receipts) {
+                    self.ages.tick(elapsed_s, self.version);
+                }
+            }
             Maintenance::Move { node, address } => self.move_node(node, address),
             Maintenance::AgeHolds { elapsed_s } => self.age_holds(elapsed_s),
             Maintenance::AwaitMembers { lost } => self.await_members(&lost),

@@ -9,6 +9,7 @@
 //! `doubts` has all that concerns the changes that a rebuild could not vouch for.
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod ages;
 mod arrays;
 mod batches;
 mod budget;

@@ -204,6 +204,13 @@ impl Outcomes {
         }
     }
 
+    /// The parts that a batch had staged share its refusal.
+    pub fn refuse_parts(&mut self, parts: &BTreeMap<(NodeId, Incarnation), RoaringTreemap>) {
+        for (key, sequences) in parts {
+            self.logs.get_mut(key).into_iter().for_each(|log| log.refused |= sequences);
+        }
+    }
+
     /// Notes that a decided transaction needs none of the shards that it did not publish.
     pub fn close(&mut self, txn: TxnId) {
         if let Some(log) = self.logs.get_mut(&(txn.node, txn.incarnation)) {

@@ -14,8 +14,9 @@ use saltpan_proto::history::{History, MAX_HISTORIES};
 use saltpan_proto::job::{JobQuery, JobRecord};
 use saltpan_proto::local::MAX_ACCESSES;
 use saltpan_proto::old_files::OldFile;
+use saltpan_proto::receipts::{ReceiptPage, ReceiptQuery};
 use saltpan_proto::recovery::{Accepted, Resume, Resumed, check_address};
-use saltpan_proto::release::Format;
+use saltpan_proto::release::{Format, Gate};
 use saltpan_proto::schedule::{ScheduleInfo, ScheduleKey};
 use saltpan_proto::share::Limit;
 use saltpan_proto::share::Payer;
@@ -485,6 +486,23 @@ impl Engine {
         }
         let query = Query::Histories { user: user.clone(), arrays };
         unpack!(self.0.ask(query).await?, Answer::Histories(it) => it)
+    }
+
+    /// See [`Query::Receipts`]. `None` until the upgrade from release 0.4 is finalized.
+    pub async fn receipts(&self, user: &User, query: ReceiptQuery) -> Result<Option<ReceiptPage>> {
+        if !self.membership().format.allows(Gate::Receipts) {
+            return Ok(None);
+        }
+        let query = Query::Receipts { user: user.clone(), query };
+        unpack!(self.0.ask(query).await?, Answer::Receipts(it) => Some(it))
+    }
+
+    /// See [`Query::DayOld`]. It is 0 until the upgrade from release 0.4 is finalized.
+    pub async fn day_old_version(&self) -> Result<Version> {
+        if !self.membership().format.allows(Gate::Receipts) {
+            return Ok(Version(0));
+        }
+        unpack!(self.0.ask(Query::DayOld).await?, Answer::DayOld(it) => it)
     }
 
     /// A page of the schedules of snapshots, from after this one.

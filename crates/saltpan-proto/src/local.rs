@@ -28,6 +28,7 @@ use crate::external::{ChunkTable, Dependent, Keeper, Sample, Staged};
 use crate::history::History;
 use crate::job::{JobAttempt, JobRecord};
 use crate::old_files::OldFile;
+use crate::receipts::{ReceiptPage, ReceiptQuery};
 use crate::recovery::{Accepted, Resume, Resumed};
 use crate::schedule::{ScheduleInfo, ScheduleKey};
 use crate::status::{Counters, LockCursor, LockPage, PoolStatus};
@@ -369,6 +370,10 @@ pub enum Call {
     Archive { txn: Handle, step: archiving::Step },
     /// The latest commits of at most [`MAX_HISTORIES`](crate::history::MAX_HISTORIES) arrays. Answers `Histories`.
     Histories { arrays: Vec<ArrayId> },
+    /// See [`Query::Receipts`](crate::directory::Query::Receipts). Answers `Receipts`.
+    Receipts(ReceiptQuery),
+    /// See [`Query::DayOld`](crate::directory::Query::DayOld). Answers `DayOld`.
+    DayOld,
     /// Answers `Schedules`, from after this one.
     Schedules { after: Option<ScheduleKey> },
     /// Up to [`MAX_READ_BYTES`] of one block of a read-only range. If it `knocks`, more are about to follow,
@@ -536,6 +541,9 @@ pub enum Reply {
     Shared(bool),
     Archiving(archiving::Progress),
     Histories(Vec<Result<History>>),
+    /// `None` until the upgrade from release 0.4 is finalized.
+    Receipts(Option<ReceiptPage>),
+    DayOld(Version),
     Schedules(Page<ScheduleInfo>),
     Read {
         bytes: Bytes,

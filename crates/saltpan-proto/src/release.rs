@@ -41,6 +41,10 @@ pub enum Gate {
     HoldersQuery,
     /// Each of a job's unsaved steps reads a version of its own, and their parts report their waits.
     UnsavedSteps,
+    /// The directory notes what truncations take from keys, and ages receipts by its ticks, not its date.
+    Receipts,
+    /// The outcome of a staged part becomes a refusal when its batch is refused.
+    RefusedParts,
     /// For [`Upgrade::Planted`].
     #[cfg(feature = "planted")]
     Planted,

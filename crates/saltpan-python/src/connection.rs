@@ -203,6 +203,16 @@ impl Connection {
         Ok(serde_json::json!(waiting(py, || self.pool.history(ArrayId(array)))?).to_string())
     }
 
+    /// Takes a `ReceiptQuery` and gives its answer, both as JSON.
+    fn receipts(&self, py: Python<'_>, query: &str) -> PyResult<String> {
+        let query = serde_json::from_str(query).map_err(|it| Error::bad_value(it.to_string()));
+        Ok(serde_json::json!(waiting(py, || self.pool.receipts(query.clone()?))?).to_string())
+    }
+
+    fn day_old_version(&self, py: Python<'_>) -> PyResult<u64> {
+        Ok(waiting(py, || self.pool.day_old_version())?.0)
+    }
+
     fn givers(&self, py: Python<'_>) -> PyResult<Vec<(u32, u64)>> {
         Ok(waiting(py, || self.pool.givers())?.into_iter().map(|(uid, at)| (uid, at.0)).collect())
     }

@@ -20,6 +20,7 @@ from saltpan.housekeeping import (
     _labels,
     _manifest,
     _npy_files,
+    _receipt_files,
     _written,
 )
 from saltpan.housekeeping._earlier_backup import EarlierBackup, last_change
@@ -102,8 +103,9 @@ def back_up(
             for at in sorted(above & known.keys())
         }
         live, changed_hands, deleted = _live(pool, name), list[str](), list[str]()
+        source = FromSnapshot(pool, fixed)
         if snapshot is not None:
-            source, present = FromSnapshot(pool, fixed), live.arrays if live else {}
+            present = live.arrays if live else {}
             saved, given_arrays, deleted = _copy_rights.as_closed_as_now(source, saved, present)
             every, given_groups, _ = _copy_rights.as_closed_as_now(source, ancestors | groups, {})
             groups, ancestors = ({at: every[at] for at in it} for it in (groups, ancestors))
@@ -122,7 +124,7 @@ def back_up(
             with _crew.leading(hidden, command, jobs) as crew:
                 files, left_out, lost = _fair_backup.save_all(
                     arrays,
-                    partial(_save, fixed, crew=crew, earlier=earlier, prefix=prefix),
+                    partial(_save, fixed, source, crew=crew, earlier=earlier, prefix=prefix),
                     hidden,
                     manifest_bytes=_manifest.most_bytes(
                         [*saved.values(), *groups.values(), *ancestors.values()],
@@ -210,6 +212,7 @@ def _live(pool: Pool, name: str) -> Live | None:
 
 def _save(
     fixed: Snapshot,
+    source: FromSnapshot,
     array: Array,
     file: Path,
     crew: _crew.Crew,
@@ -218,10 +221,10 @@ def _save(
 ) -> _npy_files.Stored:
     """A version that was purged meanwhile is not worth another try."""
     try:
-        if earlier and (linked := earlier.link(array, file, crew)):
-            return linked
-        save = partial(_npy_files.send, prefix=prefix) if prefix else _npy_files.save
-        return replace(save(array, file, crew), changed=last_change(array))
+        if not (stored := earlier.link(array, file, crew) if earlier else None):
+            save = partial(_npy_files.send, prefix=prefix) if prefix else _npy_files.save
+            stored = replace(save(array, file, crew), changed=last_change(array))
+        return replace(stored, keys=_receipt_files.save(source.receipts(array.name), file))
     except Unavailable as error:
         if fixed.name and array.name in fixed.pool._connection().purged_from(fixed.name):
             raise NotFound(_PURGED) from error

@@ -54,7 +54,10 @@ def _clone(pool: Pool, fixed: Snapshot, source: str, name: str) -> Array | Group
     with _staging.stage(pool, name) as stage:
         hidden = HiddenTree(pool, stage)
         copies = hidden.build(wanted)
-        _fill(fixed, [(it, copies[at]) for at, it in wanted.items() if isinstance(it, SavedArray)])
+        arrays = [(it, copies[at]) for at, it in wanted.items() if isinstance(it, SavedArray)]
+        _fill(fixed, arrays)
+        for pair in arrays:
+            saved.hand_on_receipts(*pair)
         guards = saved.accesses([*wanted.values()])
         pairs = zip(wanted.items(), guards, strict=True)
         gid = _unix_group_at(pool, name)

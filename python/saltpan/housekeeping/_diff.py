@@ -7,8 +7,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from saltpan._dataset import ORIGIN_KEY
 from saltpan._encoding import decode_attrs, encode_attrs
+from saltpan._receipt_tables import NOTE_KEY, ORIGIN_KEY
 from saltpan.array import Array
 from saltpan.group import Group
 from saltpan.pool import Pool
@@ -17,7 +17,7 @@ from saltpan.snapshot import Snapshot
 _SLAB_BYTES = 8 << 20
 _ONLY_LAYOUT = {
     *("chunks", "has_given_chunks", "shards", "zlib", "level", "zarr_format", "variable_width"),
-    *("type", "texts", "is_plain_hdf5", ORIGIN_KEY),
+    *("type", "texts", "is_plain_hdf5", NOTE_KEY, ORIGIN_KEY),
 }
 """What an array's storage record says of its file that changes no value. All else is compared."""
 

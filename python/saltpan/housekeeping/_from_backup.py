@@ -6,11 +6,11 @@ from collections.abc import Collection, Mapping
 from dataclasses import replace
 from typing import TypeVar
 
-from saltpan import _access
+from saltpan import _access, _inheritance
 from saltpan._s3 import Location, located
 from saltpan.array import Array
 from saltpan.errors import InDoubt, NotFound
-from saltpan.housekeeping import _job_names, _manifest, _npy_files, _written
+from saltpan.housekeeping import _job_names, _manifest, _npy_files, _receipt_files, _written
 from saltpan.housekeeping._group_records import Choice
 from saltpan.housekeeping._label_digests import Digest
 from saltpan.housekeeping._records import Access, Saved, SavedArray, accesses_to, is_under
@@ -125,6 +125,8 @@ class _FromBackup:
                 != stored.checksum
             ):
                 raise OSError(f"{file.name}, the backup of {saved.name!r}, is damaged")
+        receipts = _receipt_files.load(stored.keys, self._folder, self._uid)
+        _inheritance.hand_on(receipts, copy, saved.mode)
 
     def has_other_bytes(self, saved: SavedArray, live: Array, shape: tuple[int, ...]) -> bool:
         stored = self._files[saved.name]

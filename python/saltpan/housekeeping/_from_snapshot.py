@@ -7,7 +7,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from saltpan import _memory
+from saltpan import _inheritance, _memory
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import RangeLost
@@ -20,6 +20,7 @@ from saltpan.housekeeping._records import (
     SavedArray,
     SavedGroup,
     accesses_to,
+    parent_of,
 )
 from saltpan.housekeeping._restore import Restore
 from saltpan.pool import Pool
@@ -105,10 +106,12 @@ class FromSnapshot:
         }
         self.label_digests: Mapping[str, Digest] = {}
         self.lost: list[str] = []
+        self._tables = _inheritance.Tables(pool)
 
     def fill(self, saved: SavedArray, copy: Array, target: str) -> None:
         old, pool = self._fixed[saved.name], self._pool
         take_bytes(saved, old, copy)
+        self.hand_on_receipts(saved, copy)
         try:
             if old.scratch or target in pool:
                 _check_not_lost(copy, target)
@@ -117,6 +120,16 @@ class FromSnapshot:
             if not old.scratch or (target in pool and not pool.open(target).scratch):
                 raise
             self.lost.append(target)
+
+    def receipts(self, name: str) -> _inheritance.Receipts:
+        """Those that vouch for one of its arrays."""
+        group = self.groups.get(parent_of(name)) or self.ancestors.get(parent_of(name))
+        info = self._fixed[name]._describe()
+        return self._tables.receipts(info, group.id if group else None, self._fixed.version)
+
+    def hand_on_receipts(self, saved: SavedArray, copy: Array) -> None:
+        """Have a hidden copy know the keys of what it holds."""
+        _inheritance.hand_on(self.receipts(saved.name), copy, saved.mode)
 
     def has_other_bytes(self, saved: SavedArray, live: Array, shape: tuple[int, ...]) -> bool:
         for part in slabs(shape, saved.item_bytes, _memory.SLAB_BYTES):

@@ -143,8 +143,8 @@ def _parsed(contents: Mapping[str, Any], operators: Collection[int]) -> Manifest
 
 
 def _stored(entry: SimpleNamespace) -> Stored:
-    changed = getattr(entry, "changed", None)
-    return Stored(entry.file, entry.offset, entry.checksum, changed and (*changed,))
+    changed, keys = getattr(entry, "changed", None), getattr(entry, "keys", None)
+    return Stored(entry.file, entry.offset, entry.checksum, changed and (*changed,), keys)
 
 
 def _entry(saved: Saved) -> dict[str, Any]:

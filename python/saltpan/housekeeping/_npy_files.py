@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import islice
 from pathlib import Path
-from typing import BinaryIO, cast
+from typing import Any, BinaryIO, cast
 
 import numpy as np
 from numpy.lib import format as npy
@@ -43,6 +43,8 @@ class Stored:
     checksum: str
     changed: tuple[int, int] | None = None
     """The version and the date of the array's last change before it was saved."""
+    keys: dict[str, Any] | None = None
+    """See `_receipt_files`."""
 
 
 def save(array: Array, path: Path, crew: Crew) -> Stored:

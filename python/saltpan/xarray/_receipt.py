@@ -16,6 +16,7 @@ class Receipt:
     def __init__(self, pool: Pool, id: str | None = None) -> None:
         self.name = RESUMABLE_PREFIX + (id or secrets.token_hex(16))
         self._pool, self._expires_at = pool, time.time() + KEPT_S
+        self._planned_at = pool._connection().version()
 
     def once(self, write: Callable[[], object], is_harmless: Callable[[], bool]) -> None:
         """Make a write that commits only while the receipt is absent. If it is there, all is done.
@@ -35,8 +36,12 @@ class Receipt:
         return self.name in self._pool
 
     def may_have_expired(self) -> bool:
-        """Whether its absence proves nothing any more."""
-        return time.time() > self._expires_at
+        """Whether its absence proves nothing any more.
+
+        The pool says so by its own count of time. This process's clock can only add to the doubt.
+        """
+        day_old = self._pool._connection().day_old_version()
+        return day_old >= self._planned_at or time.time() > self._expires_at
 
     def doubt(self) -> Error:
         """What to raise if it may have expired, and the write may not be harmless."""

@@ -1,13 +1,16 @@
 """Recognising an append that has been made already, by its labels or by its key."""
 
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import pandas as pd
 from numpy.typing import NDArray
 
-from saltpan import _dataset, _keys, _locks, _reruns, _staging
+from saltpan import _dataset, _inheritance, _keys, _locks, _native, _reruns
 from saltpan._indexing import slabs
+from saltpan._receipt_tables import Guarded, Note, origin_of
+from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import NotRepeatable
 from saltpan.pool import Pool
@@ -38,21 +41,46 @@ def check_labels(dataset: str, index: _dataset.Variable, given: Source) -> bool:
     return True
 
 
-def checked_key(pool: Pool, first: Array, given: str | int, is_rewrite: bool) -> _keys.Key:
-    """The key of an append whose first variable this is. Raises at once if it has its receipt.
+class DatasetKey(NamedTuple):
+    """The key of a dataset's append."""
 
-    A rewrite replaces the variable, so the receipts go with its group. They count only while the
-    variable has the same origin, and so not after `mode="w"`.
+    key: _keys.Key
+    unmarked: list[_native.ArrayInfo]
+    """The variables that have yet to note its scope."""
+
+    def mark(self, revision: Revision) -> None:
+        """Make the append's commit note that, so that any one variable is enough to find it."""
+        for each in self.unmarked:
+            note = Note.of(each)
+            note = note._replace(scopes=(*note.scopes, self.key.scope))
+            _inheritance.write_note(revision, each, note)
+
+
+def checked_key(
+    pool: Pool, grown: Sequence[Array], given: str | int, is_rewrite: bool
+) -> DatasetKey:
+    """The key of an append to these variables. Raises at once if any has its rows.
+
+    Variables come and go, so the receipts go with their group. Their scope sets them apart from
+    those of other dimensions, and of variables that `mode="w"` has replaced. It is the origin of
+    the variable that was first at the first such append.
     """
-    group, text = first.name.rpartition("/")[0], _keys.text_of(given)
+    infos, text = [each._describe() for each in grown], _keys.text_of(given)
+    group = (first := infos[0]).name.rpartition("/")[0]
     if is_rewrite and not group:
         raise ValueError(f"this append replaces {first.name!r}, so its key needs it in a group")
-    subject = pool._connection().open_group(group).id if group else first._id
-    key = _keys.Key(subject, group or first.name, text, _staging.origin_of(first))
+    subject = pool._connection().open_group(group).id if group else first.id
+    arrays = (*map(Guarded.of, infos),)
+    scopes = [scope for each in arrays for scope in each.note.scopes] or [origin_of(first)]
     trial = pool.transaction()
-    trial._keys = [key]
+    trial._keys = [
+        _keys.Key(subject, group or first.name, text, arrays, it) for it in dict.fromkeys(scopes)
+    ]
     with _locks.locked(trial):
-        return key
+        pairs = zip(infos, arrays, strict=True)
+        return DatasetKey(
+            trial._keys[0], [it for it, own in pairs if scopes[0] not in own.note.scopes]
+        )
 
 
 def _comparable(raw: NDArray[Any]) -> NDArray[Any]:

@@ -143,10 +143,9 @@ class SaltpanStore(WritableCFDataStore):
         for name in variables.keys() - new.keys():
             self._change(name, variables[name], plan)
         if self._key is not None:
-            grown = (
-                it for it in self._layout.variables if self._append_dim in self._raw(it.path).dims
-            )
-            plan.key = _repeats.checked_key(self.pool, next(grown).data, self._key, plan.is_rewrite)
+            stored, dim = self._layout.variables, self._append_dim
+            grown = [it.data for it in stored if dim in self._raw(it.path).dims]
+            plan.key = _repeats.checked_key(self.pool, grown, self._key, plan.is_rewrite)
         if self.mode != "r+":
             merge = partial(_merged_group, attributes, unlimited_dims)
             plan.additions.set_group(self.name, merge, self._layout if self._exists else None)

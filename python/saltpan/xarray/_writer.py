@@ -12,7 +12,7 @@ import numpy as np
 import xarray as xr
 
 from saltpan import _dataset, _locks, _staging
-from saltpan._keys import Key
+from saltpan._receipt_tables import origin_of
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import AlreadyExists, Conflict, Refused
@@ -20,6 +20,7 @@ from saltpan.pool import Pool
 from saltpan.xarray._additions import Additions
 from saltpan.xarray._chunks import open_batch, store_chunks
 from saltpan.xarray._labels import Given, Labels, Place, Slices, refusing_if_replaced
+from saltpan.xarray._repeats import DatasetKey
 from saltpan.xarray._values import Source, Write
 
 _TAIL_LABELS = 16
@@ -32,7 +33,7 @@ class End:
     id: int
     length: int
     origin: int
-    """See `_staging.origin_of`."""
+    """See `_receipt_tables.origin_of`."""
     seen_at: int = field(compare=False)
     labels: bytes = field(compare=False)
     """The last few, if it is an index."""
@@ -45,7 +46,7 @@ class Writer:
         self.pool, self._name, self._mode, self._root = pool, name, mode, root or name
         self.labels = Labels()
         self.additions = Additions(pool, name)
-        self.key: Key | None = None
+        self.key: DatasetKey | None = None
         """The append's, whose receipt goes into the same commit."""
         self.has_new_labels = False
         """Whether it appends labels by which its repeat would be known."""
@@ -73,7 +74,7 @@ class Writer:
             old.path: End(
                 old.data._id,
                 (n := old.shape[axis]),
-                _staging.origin_of(old.data),
+                origin_of(old.data._describe()),
                 old.data.version,
                 _tail(old, n),
             )
@@ -88,7 +89,7 @@ class Writer:
         for now, _, axis in self._appends:
             if (
                 (then := ends.get(now.path)) is None
-                or _staging.origin_of(now.data) != then.origin
+                or origin_of(now.data._describe()) != then.origin
                 or now.shape[axis] < then.length
                 or (now.data._id != then.id and _tail(now, then.length) != then.labels)
             ):
@@ -121,7 +122,10 @@ class Writer:
                 extended = self._stage_appends(stage, staged, is_rewrite)
             if stage and is_rewrite:
                 pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
-                stack.enter_context(stage.copying_in(pairs))
+                scope = self.key.key.scope if self.key else None
+                stack.enter_context(stage.copying_in(pairs, scope=scope))
+            elif self.key:
+                self.key.mark(revision)
             rest = None if compute or template else self._rest(new)
             appends = [] if is_rewrite else self._appends
             stack.enter_context(self._writing(revision, appends, extended, compute=compute))
@@ -269,7 +273,7 @@ class Writer:
                 yield
                 return
             transaction = self.pool.transaction(*ranges, batch=batch)
-            transaction._keys = [self.key] if self.key else []
+            transaction._keys = [self.key.key] if self.key else []
             is_visible = appends or self.key or not all(each.is_staged for each in eager)
             is_carrier = not batch and is_visible
             if is_carrier:

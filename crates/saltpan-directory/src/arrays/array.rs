@@ -13,6 +13,7 @@ use super::metadata::Metadata;
 use super::mosaic::Mosaics;
 use super::stamps::Stamp;
 use super::tiles::TileSegment;
+use super::truncations::Truncations;
 use crate::budget::{StepBudget, TILE_STEPS};
 use crate::footprint::{ENTRY_BYTES, weight_of_array};
 use crate::series::SeriesTable;
@@ -98,6 +99,8 @@ pub(crate) struct Array {
     /// The [free bytes](crate::series::Sharing) that its series count for it.
     #[serde(default)]
     pub(super) free_bytes: u64,
+    #[serde(default)]
+    pub truncations: Truncations,
 }
 
 impl Array {
@@ -130,6 +133,7 @@ impl Array {
             is_shared: false,
             cloned_at: Version(0),
             free_bytes: 0,
+            truncations: Truncations::default(),
         }
     }
 
@@ -475,6 +479,7 @@ impl Array {
         // Publishing copies each staged entry, and cannot be refused. So the copy is paid for now.
         let to_publish = self.target.as_ref().map_or(0, |_| self.map.live.entries() as u64);
         weight_of_array(self.text_bytes())
+            + self.truncations.memory_bytes()
             + self.map.holes_memory_bytes()
             + to_publish * ENTRY_BYTES
     }

@@ -23,6 +23,7 @@ mod retired;
 mod segment;
 mod stamps;
 mod tiles;
+mod truncations;
 mod unjoined;
 mod write_history;
 mod write_log;

@@ -11,6 +11,7 @@ use saltpan_proto::{ArrayId, Selection, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
 use super::array::Array;
+use super::segment::Segment;
 use super::stamps::{Notes, Overstated, Stamp};
 use super::write_log::WriteLog;
 use crate::budget::StepBudget;
@@ -67,9 +68,7 @@ impl WriteHistory {
         if has_new_holes == Some(true) {
             return has_new_holes;
         }
-        let mut overstated = self.overstated.get(&array.id).cloned().unwrap_or_default();
-        overstated.add_holes(self.unnoted);
-        overstated.add_merged(Version(1)..self.unnoted);
+        let overstated = self.overstated(array.id);
         let (is_whole, mut is_unsure) = (selection.len() == array.spec.bytes(), false);
         for stamp in array.stamps_after(since, selection, budget) {
             if (is_whole && array.last_write > since) || overstated.confirms(stamp, since) {
@@ -78,5 +77,20 @@ impl WriteHistory {
             is_unsure |= !matches!(stamp, Stamp::Hole(_)) || has_new_holes.is_none();
         }
         (!is_unsure && !budget.is_spent()).then_some(false)
+    }
+
+    /// Whether all of one run of an array's map was written after `since`, or none. `None` if that cannot be told.
+    pub fn is_run_after(&self, id: ArrayId, run: &Segment, since: Version) -> Option<bool> {
+        if run.written <= since {
+            return Some(false);
+        }
+        self.overstated(id).confirms(Stamp::of_entry(run.born, run.written), since).then_some(true)
+    }
+
+    fn overstated(&self, id: ArrayId) -> Overstated {
+        let mut overstated = self.overstated.get(&id).cloned().unwrap_or_default();
+        overstated.add_holes(self.unnoted);
+        overstated.add_merged(Version(1)..self.unnoted);
+        overstated
     }
 }

@@ -3,15 +3,17 @@
 //! A stage is a child of `.staging`. Its builder holds its lock, and locks die with their process. A
 //! builder whose stage is deleted before it has locked it makes it again.
 
+use saltpan_proto::release::Gate;
 use saltpan_proto::{ArrayId, Version};
 
 use crate::Directory;
+use crate::ages::DAY_S;
+use crate::arrays::Array;
 use crate::budget::StepBudget;
 use crate::tree::STAGING;
 
 /// An import of many files can be resumed, so its arrays are kept for a day after its last write.
 const RESUMABLE_PREFIX: &str = ".staging/import-";
-const RESUMABLE_S: u64 = 24 * 3600;
 /// The stage of a delayed write goes on with `ARRAY-VERSION-`. It can be published only if that array
 /// has not been overwritten since that version.
 const DELAYED_PREFIX: &str = ".staging/import-for-";
@@ -27,7 +29,10 @@ impl Directory {
     pub(crate) fn find_abandoned(&self, cursor: &mut String) -> Vec<ArrayId> {
         let (mut found, mut scanned) = (Vec::new(), 0);
         for (key, stage) in self.arrays.tree.children(STAGING, cursor) {
-            found.extend(self.is_abandoned(stage, &mut scanned).then_some(stage));
+            if self.is_abandoned(stage, &mut scanned) && !self.has_kept_subject(stage, &mut scanned)
+            {
+                found.push(stage);
+            }
             if scanned >= MAX_SCANNED || found.len() == MAX_FOUND {
                 key.clone_into(cursor);
                 return found;
@@ -55,10 +60,7 @@ impl Directory {
     /// Adds the names that it looks at to `scanned`.
     fn is_abandoned(&self, stage: ArrayId, scanned: &mut usize) -> bool {
         *scanned += 1;
-        let is_old = |id| {
-            let modified_s = self.arrays.get(id).map_or(0, |it| it.modified_s);
-            self.arrays.unix_s.saturating_sub(modified_s) >= RESUMABLE_S
-        };
+        let is_old = |id| self.arrays.get(id).is_none_or(|it| self.is_a_day_old(it));
         let mut contents =
             self.arrays.tree.under(stage).take(MAX_SCANNED).inspect(|_| *scanned += 1);
         let name = self.arrays.name(stage);
@@ -70,6 +72,27 @@ impl Directory {
             && (!name.starts_with(RESUMABLE_PREFIX)
                 || condition_in(&name).is_some_and(|(id, since)| self.is_overwritten(id, since))
                 || contents.all(|visit| is_old(visit.id)))
+    }
+
+    /// A step of the leader's date must not expire a receipt, since its write would then be made again.
+    fn is_a_day_old(&self, array: &Array) -> bool {
+        if self.membership().format.allows(Gate::Receipts) {
+            array.last_write.max(array.last_catalog_change) <= self.ages.day_old()
+        } else {
+            self.arrays.unix_s.saturating_sub(array.modified_s) >= DAY_S
+        }
+    }
+
+    /// Whether it is a table of receipts whose array or group a snapshot or a reader still has. A restore or
+    /// a copy of that needs it. Adds the groups that it looks at to `scanned`.
+    fn has_kept_subject(&self, stage: ArrayId, scanned: &mut usize) -> bool {
+        user_and_subject_of_keys(&self.arrays.name(stage)).is_some_and(|(_, subject)| {
+            let snapshots = self.catalog.snapshots.values();
+            let groups =
+                snapshots.flat_map(|it| it.groups.iter().map(|it| &**it).chain(&it.ancestors));
+            self.arrays.get(subject).is_some()
+                || groups.inspect(|_| *scanned += 1).any(|it| it.id == subject)
+        })
     }
 
     fn is_overwritten(&self, id: ArrayId, since: Version) -> bool {

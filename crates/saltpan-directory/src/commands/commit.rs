@@ -92,11 +92,13 @@ impl Directory {
         for (id, writes) in by_array(on_top.into_iter()) {
             self.write_overlay(id, &writes, mosaics, overlaid[&id]);
         }
-        let appended_at =
+        let appended_at: Vec<_> =
             in_maps.into_iter().filter_map(|write| self.write(write, mosaics)).collect();
         ids.into_iter().for_each(|id| self.series.remove_if_unused(id));
         let appends = commit.writes.iter().filter(|write| write.appended_rows.is_some());
-        appends.for_each(|write| self.locks.mark_stale(write.array));
+        appends.clone().for_each(|write| self.locks.mark_stale(write.array));
+        let appends = appends.map(|write| write.array).zip(appended_at.iter().copied());
+        self.log_keyed_appends(commit.writes.iter().map(|write| write.array), appends);
         for write in &commit.writes {
             self.log_write(write, &commit.user, CommitKind::Write);
         }

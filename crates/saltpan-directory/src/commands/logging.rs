@@ -1,10 +1,13 @@
 //! Adds what an entry has changed to the arrays' logs of commits.
 
 use saltpan_proto::history::{CommitKind, LoggedCommit};
+use saltpan_proto::release::Gate;
 use saltpan_proto::{ArrayId, User};
 
 use crate::Directory;
+use crate::arrays::Array;
 use crate::arrays::commit_log::{ROOM_DIVISOR, UNPUBLISHED};
+use crate::commands::abandoned::user_and_subject_of_keys;
 
 impl Directory {
     /// Notes that the entry which is being applied has changed so many bytes of an array for a user.
@@ -18,6 +21,28 @@ impl Directory {
         } else {
             self.date_hidden_line(id);
             self.add_line(id, commit);
+        }
+    }
+
+    /// Notes the rows of a commit's `appends`, each an array and its first row, if it has `written` a receipt.
+    pub(crate) fn log_keyed_appends(
+        &mut self,
+        mut written: impl Iterator<Item = ArrayId>,
+        appends: impl Iterator<Item = (ArrayId, u64)>,
+    ) {
+        let is_table = |it: &Array| user_and_subject_of_keys(&it.spec.name).is_some();
+        let mut appends = appends.peekable();
+        if appends.peek().is_none()
+            || !self.membership().format.allows(Gate::Receipts)
+            || !written.any(|id| self.arrays.get(id).is_some_and(is_table))
+        {
+            return;
+        }
+        let now = self.version;
+        for (id, first_row) in appends {
+            self.arrays.update(id, |array| {
+                array.truncations.note_keyed_append(now, first_row..array.spec.rows());
+            });
         }
     }
 

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use saltpan_proto::directory::ArrayWrite;
 use saltpan_proto::history::CommitKind;
+use saltpan_proto::release::Gate;
 use saltpan_proto::share::Limit;
 use saltpan_proto::{ArrayId, Error, Piece, Result, Source, User};
 
@@ -47,9 +48,12 @@ impl Directory {
         self.make_way_for(user, &writes, budget)?;
         writes.iter().for_each(|write| _ = self.write(write, &Mosaics::new()));
         writes.iter().for_each(|write| self.log_write(write, user, CommitKind::Truncate));
-        let version = self.version;
+        let (version, is_noted) = (self.version, self.membership().format.allows(Gate::Receipts));
         for (write, rows) in writes.iter().zip(kept_rows) {
             self.arrays.update(write.array, |array| {
+                if is_noted {
+                    array.truncations.note_cut(version, rows, array.last_truncation);
+                }
                 array.spec.shape[0] = rows;
                 array.map.forget_zeroed(array.spec.bytes());
                 (array.last_append, array.last_write) = (version, version);

@@ -21,7 +21,7 @@ use crate::batches::{Outline, Phase, Staging};
 use crate::budget::{PIECE_STEPS, RANGE_STEPS, RETIRE_STEPS, SERIES_STEPS, StepBudget, TILE_STEPS};
 use crate::commands::revisions::Checked;
 use crate::commands::validation::writes_were_lost;
-use crate::outcomes::Attempt;
+use crate::outcomes::{Attempt, TxnState};
 use crate::rules::writes::{outline, steps_to_outline};
 use crate::series::{Reference, SeriesTable};
 
@@ -356,7 +356,10 @@ impl Directory {
             self.batches.get_mut(id).into_iter().for_each(|batch| batch.moved += 1);
         }
         let stagings = self.batches.get(id).map(|batch| batch.staging.clone()).unwrap_or_default();
-        let appended_at = stagings.iter().filter_map(|&staging| self.reveal(staging)).collect();
+        let appends = stagings.iter().filter_map(|&it| Some((it.target, self.reveal(it)?)));
+        let appends = Vec::from_iter(appends);
+        self.log_keyed_appends(stagings.iter().map(|it| it.target), appends.iter().copied());
+        let appended_at = appends.into_iter().map(|(_, first_row)| first_row).collect();
         if let Some(user) = self.batches.get(id).map(|batch| batch.user.clone()) {
             for Staging { target, appends, written_bytes, .. } in stagings {
                 let kind = if appends { CommitKind::Append } else { CommitKind::Write };
@@ -496,6 +499,9 @@ impl Directory {
             let Some(batch) = self.batches.get_mut(id) else { return true };
             let Some(staging) = batch.staging.pop() else {
                 batch.version.into_iter().for_each(|began| self.arrays.holds.end(began, version));
+                if self.outcomes.state(id) == TxnState::Refused {
+                    self.outcomes.refuse_parts(&batch.parts);
+                }
                 self.batches.remove(id);
                 return true;
             };

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Applied, ArrayWrite, Commit, LockOwner, NodeState, Stage};
+use saltpan_proto::release::Gate;
 use saltpan_proto::{
     Access, ArrayId, Error, ErrorKind, Reason, Result, Source, TxnId, User, Version,
 };
@@ -170,8 +171,12 @@ impl Directory {
         else {
             return Ok(Attempt::Staged);
         };
+        let is_noted = self.membership().format.allows(Gate::RefusedParts);
         for (txn, claims) in parts {
             self.locks.hand_to_batch(txn, (id, owner), claims);
+            if let Some(batch) = self.batches.get_mut(id).filter(|_| is_noted) {
+                batch.parts.entry((txn.node, txn.incarnation)).or_default().insert(txn.sequence);
+            }
         }
         Ok(Attempt::Published(appended_at))
     }

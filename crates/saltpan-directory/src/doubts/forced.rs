@@ -28,6 +28,7 @@ impl Directory {
             Query::Pin(pin) => check(pin.user.uid)?,
             Query::Changed { user, .. }
             | Query::Written { user, .. }
+            | Query::Receipts { user, .. }
             | Query::Shared { user, .. } => check(user.uid)?,
             Query::Array { .. }
             | Query::Group { .. }

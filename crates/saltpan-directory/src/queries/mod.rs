@@ -7,6 +7,7 @@ mod holders;
 mod listings;
 pub(crate) mod loss_report;
 mod pins;
+mod receipts;
 mod shown;
 mod status;
 
@@ -116,6 +117,8 @@ impl Directory {
             }
             Query::External { after, name } => self.external_series(*after, name.as_deref()),
             Query::Holders(query) => Answer::Holders(self.holders_of(query)?),
+            Query::Receipts { user, query } => Answer::Receipts(self.receipts(user, query)?),
+            Query::DayOld => Answer::DayOld(self.ages.day_old()),
             Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),
         })

@@ -34,6 +34,9 @@ impl Directory {
             (Query::Histories { arrays, .. }, _) => {
                 arrays.iter().map(|&id| self.last_change_of(id)).max().unwrap_or_default()
             }
+            (Query::Receipts { query, .. }, _) => {
+                self.last_change_of(query.table).max(self.last_change_of(query.array))
+            }
             (Query::Changed { .. }, Ok(Answer::Pending | Answer::Publishing)) => Version(0),
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
@@ -67,6 +70,7 @@ impl Directory {
                 | Query::MembershipChanges { .. }
                 | Query::Status
                 | Query::Version
+                | Query::DayOld
                 | Query::Accepted { .. }
                 | Query::Doubts { .. }
                 | Query::Schedules { .. }

@@ -219,8 +219,13 @@ fn a_full_map_alone_stops_no_create() {
 fn a_resumable_import_is_deleted_a_day_after_its_last_write_unless_it_is_locked() {
     let mut pool = Pool::new(3);
     let stage = pool.create_group(".staging/import-a");
-    let delete_at = |pool: &mut Pool, hours: u64| {
-        pool.must(Command::Maintenance(Maintenance::SetDate { unix_s: hours * 3600 }));
+    let mut now_h = 0;
+    let mut delete_at = |pool: &mut Pool, hours: u64| {
+        // The date runs a thousand times too fast.
+        pool.must(Command::Maintenance(Maintenance::SetDate { unix_s: hours * 3_600_000 }));
+        for _ in std::mem::replace(&mut now_h, hours)..hours {
+            pool.must(Command::Maintenance(Maintenance::Tick { elapsed_s: 3600 }));
+        }
         pool.must(Command::Maintenance(Maintenance::DeleteAbandoned { stage }));
         pool.directory.query(&Query::Array { name: ".staging/import-a/new/v".into() }).is_err()
     };

@@ -22,6 +22,7 @@ mod moved_bytes;
 mod overlays;
 mod packs;
 mod pool;
+mod receipts;
 mod regressions;
 mod revisions;
 mod schedules;

@@ -87,9 +87,9 @@ fn a_drained_node_is_left_behind_only_by_name_and_then_shut_out() {
 #[test]
 fn a_pool_has_its_founders_format_and_no_release_is_skipped() {
     let mut pool = Pool::default();
-    start(&mut pool, 0, 13).unwrap();
-    assert_eq!(formats(&mut pool), [13, 13]);
-    assert!(start(&mut pool, 1, 12).is_err());
+    start(&mut pool, 0, 12).unwrap();
+    assert_eq!(formats(&mut pool), [12, 12]);
+    assert!(start(&mut pool, 1, 11).is_err());
     start(&mut pool, 1, 13).unwrap();
     assert!(start(&mut pool, 2, 14).unwrap_err().message.contains("the release before"));
 }

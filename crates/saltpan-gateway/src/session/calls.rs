@@ -52,6 +52,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Givers
             | Call::ExternalMask { .. }
             | Call::Histories { .. }
+            | Call::Receipts(_)
             | Call::Schedules { .. }
             | Call::Doubts { .. }
     )
@@ -275,6 +276,8 @@ async fn ask_engine(session: Arc<Session>, call: Call, steps: OwnSteps) -> Resul
         }
         Call::Doubts { after } => engine.doubts(after).await.map(Reply::Doubts),
         Call::Histories { arrays } => engine.histories(user, arrays).await.map(Reply::Histories),
+        Call::Receipts(query) => engine.receipts(user, query).await.map(Reply::Receipts),
+        Call::DayOld => engine.day_old_version().await.map(Reply::DayOld),
         Call::Schedules { after } => engine.schedules(after).await.map(Reply::Schedules),
         Call::Givers => engine.givers(user.uid).await.map(Reply::Givers),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),

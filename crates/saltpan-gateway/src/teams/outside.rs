@@ -48,7 +48,7 @@ impl OwnSteps {
             // A nameless snapshot asks what it has `Missed`, and refuses to read or compare that.
             | HoldVersions { .. } | PinArrays { .. } | Shared { .. }
             // These describe the last save. A length that the program is given is checked by `Lengthened`.
-            | Array { .. } | Arrays(_) | Group { .. } | Histories { .. }
+            | Array { .. } | Arrays(_) | Group { .. } | Histories { .. } | Receipts(_) | DayOld
             // These do not depend on any array's bytes or length.
             | Hello { .. } | Ticket | Outcome { .. } | Snapshots { .. } | Schedules { .. }
             | Accesses { .. } | Purged { .. } | Givers | Doubts { .. } | FindDependent { .. }

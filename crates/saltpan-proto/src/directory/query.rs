@@ -10,6 +10,7 @@ use super::LockOwner;
 use super::{Coding, HoldersPage, HoldersQuery, Membership, Pin};
 use crate::external::Dependent;
 use crate::history::History;
+use crate::receipts::{ReceiptPage, ReceiptQuery};
 use crate::schedule::{ScheduleInfo, ScheduleKey};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
@@ -116,6 +117,10 @@ pub enum Query {
     },
     /// A page of the holders of bytes that are about to be published.
     Holders(HoldersQuery),
+    /// What the receipts in a table still vouch for.
+    Receipts { user: User, query: ReceiptQuery },
+    /// The newest version that is known to be a day old. No receipt of a later write has expired.
+    DayOld,
 }
 
 /// The answer to a [`Query`].
@@ -171,6 +176,8 @@ pub enum Answer {
         last: Option<SeriesId>,
     },
     Holders(HoldersPage),
+    Receipts(ReceiptPage),
+    DayOld(Version),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
