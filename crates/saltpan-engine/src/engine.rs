@@ -284,6 +284,11 @@ impl Engine {
         UnsavedSteps::open(&self.0, uid, batch, version)
     }
 
+    /// Takes over those that the node's last process had open when it stopped cleanly.
+    pub fn resume_unsaved_steps(&self, uid: u32, batch: TxnId) -> Option<UnsavedSteps> {
+        UnsavedSteps::resume(&self.0, uid, batch)
+    }
+
     /// The memory that the writes of unsaved steps take.
     pub fn unsaved_bytes(&self) -> u64 {
         self.0.residents.bytes()

@@ -1,7 +1,7 @@
 //! What a node that stops cleanly leaves its next process: where the bytes of its programs' views are.
 //!
-//! No bytes are copied. A temporary's extents are on this node's flash already, and a writer's on their
-//! holders. Each range comes back as a fork does: a transaction of its own, which is never committed.
+//! No bytes are copied. A temporary's extents are on this node's flash already, or are sent there, and a
+//! writer's are on their holders. Each range comes back as a fork does: a transaction of its own, which is never committed.
 //! Those that only read share their maps and their write state, as the ranges of one transaction do.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,6 +23,7 @@ use super::forks::Family;
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
 use super::returning::ReturnedReaders;
+use super::unsaved::SavedSteps;
 use super::write_set::{WriteSet, Written};
 use super::write_state::WriteState;
 use super::{ArrayMap, OpenRange, Role, Transaction};
@@ -41,6 +42,15 @@ pub struct Handover {
     extents: BTreeMap<ExtentId, Extent>,
     /// False if programs of a process that crashed before may have ranges that it does not list.
     pub(crate) is_complete: bool,
+    /// The transactions that see unsaved steps. They are apart, so that a release which knows no layers
+    /// drops them, and does not show other bytes.
+    #[serde(default)]
+    views: Vec<SavedTxn>,
+    /// A temporary for each layer of the `steps`.
+    #[serde(default)]
+    layers: Vec<SavedTxn>,
+    #[serde(default)]
+    steps: SavedSteps,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,19 +113,30 @@ impl Unclaimed {
 impl Handover {
     /// Describes transactions that take no more calls, each with the name of its first range and its
     /// process. They must not be dropped afterwards, which would free their shards.
-    pub(crate) async fn of(node: &Node, all: &[((TxnId, u32), u32, &Transaction)]) -> Self {
-        // Unsaved steps end with this process, so their views fail rather than show other bytes.
-        let all = Vec::from_iter(all.iter().copied().filter(|it| !it.2.sees_unsaved_steps()));
+    pub(crate) async fn of(node: &Arc<Node>, all: &[((TxnId, u32), u32, &Transaction)]) -> Self {
+        let (views, plain): (Vec<_>, Vec<_>) =
+            all.iter().copied().partition(|it| it.2.sees_unsaved_steps());
+        let (steps, layers) =
+            SavedSteps::of(node, &Vec::from_iter(views.iter().map(|it| (it.0, it.2))));
         let is_complete = !node.lease.awaits_programs.load(Ordering::SeqCst);
-        let writers = all.iter().map(|&(.., txn)| txn).filter(|txn| {
+        let writers = all.iter().map(|&(.., txn)| txn).chain(&layers).filter(|txn| {
             txn.job.is_some() || txn.ranges.iter().any(|range| range.intent.writes())
         });
         let _ = timeout(LAND_WITHIN, join_all(writers.map(land))).await;
-        let mut handover = Self { is_complete, ..Self::default() };
-        all.iter().for_each(|&(name, pid, txn)| handover.add(name, pid, txn));
-        let has_writes = handover.transactions.iter().any(|it| it.writer.is_some());
+        let mut handover = Self { is_complete, steps, ..Self::default() };
+        let mut describe = |(name, pid, txn)| handover.describe(name, pid, txn);
+        let transactions = Vec::from_iter(plain.into_iter().map(&mut describe));
+        let views = Vec::from_iter(views.into_iter().map(&mut describe));
+        let temporaries = layers.iter().map(|txn| describe(((txn.id, 0), txn.pid, txn))).collect();
+        (handover.transactions, handover.views, handover.layers) =
+            (transactions, views, temporaries);
+        // They must not be dropped either.
+        std::mem::forget(layers);
+        let described =
+            || handover.transactions.iter().chain(&handover.views).chain(&handover.layers);
+        let has_writes = described().any(|it| it.writer.is_some());
         node.lease.has_handed_over_writes.store(has_writes, Ordering::SeqCst);
-        let has_pins = handover.transactions.iter().any(|it| !it.pins.is_empty());
+        let has_pins = described().any(|it| !it.pins.is_empty());
         if has_writes || (has_pins && node.pins.expect_reader(node.host.now()).is_some()) {
             let answer = node.pins.next_answer();
             node.lease.new_pins.notify_one();
@@ -124,7 +145,7 @@ impl Handover {
         handover
     }
 
-    fn add(&mut self, name: (TxnId, u32), pid: u32, txn: &Transaction) {
+    fn describe(&mut self, name: (TxnId, u32), pid: u32, txn: &Transaction) -> SavedTxn {
         let mut writer = None;
         let mut save_run = |written| match written {
             Written::Fill => SavedRun::Fill,
@@ -156,15 +177,16 @@ impl Handover {
         };
         let ranges = txn.ranges.iter().map(save_range).collect();
         let outgoing = txn.inherited_job.as_ref().map_or(&txn.outgoing, |(_, outgoing)| outgoing);
-        self.transactions.push(SavedTxn {
+        let under_layers = txn.ranges.iter().flat_map(|it| &it.underlay).flat_map(|it| it.pins());
+        SavedTxn {
             name,
             pid,
             user: txn.user.clone(),
             version: txn.version,
-            pins: needed_pins(txn),
+            pins: needed_pins(txn).into_iter().chain(under_layers).collect(),
             writer: writer.filter(|_| !outgoing.has_committed()),
             ranges,
-        });
+        }
     }
 
     /// The temporaries on this node's flash that it needs.
@@ -178,8 +200,11 @@ impl Handover {
         let mut extents =
             Extents { saved: self.extents, restored: BTreeMap::new(), writers: BTreeMap::new() };
         let mut maps = Maps::new();
-        let restore = |txn: SavedTxn| txn.restore(node, readers, &mut extents, &mut maps);
-        let unclaimed = self.transactions.into_iter().flat_map(restore).collect();
+        let mut restore = |txn: SavedTxn| txn.restore(node, readers, &mut extents, &mut maps);
+        let [mut unclaimed, mut views, layers] = [self.transactions, self.views, self.layers]
+            .map(|all| Vec::from_iter(all.into_iter().flat_map(&mut restore)));
+        self.steps.restore(node, layers, &mut views);
+        unclaimed.append(&mut views);
         extents.writers.into_values().for_each(|writer| keep_shards(node, writer));
         unclaimed
     }
@@ -213,6 +238,9 @@ async fn land(txn: &Transaction) {
         for extent in extents {
             extent.landed().await;
             extent.spill_for_restart().await;
+            if extent.is_spilled() {
+                extent.leave_memory().await;
+            }
         }
     }
 }

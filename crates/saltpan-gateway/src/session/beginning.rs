@@ -55,7 +55,11 @@ pub(super) fn begin(
         }
         let lock_wait = lock_wait_ms.map(Duration::from_millis);
         let txn = match (session.gateway.engine.begin_within(read, lock_wait).await, &checked) {
-            (Err(error), Some(request)) => return Err(steps.explain(request, error)),
+            (Err(error), Some(request)) => {
+                // If the steps have just been handed over, the program asks the next process.
+                let _admitted = session.gateway.restart.admit_begun().await;
+                return Err(steps.explain(request, error));
+            }
             (begun, _) => begun?,
         };
         if let Some(Err(error)) = checked.map(|it| steps.check_lengths(&it, txn.ranges())) {

@@ -110,7 +110,7 @@ impl Seat {
                 Ok(TeamReply::Round(result))
             }
             TeamCall::Save => {
-                self.rank(teams)?.0.unsaved.save(user, caller.pid).await.map(|()| TeamReply::Done)
+                self.rank(teams)?.0.save(user, caller.pid).await.map(|()| TeamReply::Done)
             }
             TeamCall::Lengthened(standing) => {
                 let steps = OwnSteps::find(teams, (uid, caller), standing, None);

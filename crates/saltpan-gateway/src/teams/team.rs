@@ -32,7 +32,7 @@ const JOIN_PAUSE: Duration = Duration::from_millis(5);
 /// step, but no longer than the second.
 const STEP_WAIT: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 /// With unsaved steps it waits for the open one, for the next, which is the first that can be told to save, and
-/// for the save. All since the last save is lost otherwise, so it allows each of those the most.
+/// for the save. It allows each of those the most, since steps that it hands over are lost if it stays away.
 const SAVE_WAIT: Duration = STEP_WAIT.1.saturating_mul(3);
 /// It also waits this long for ranks that are about to fetch their table.
 const TABLE_WAIT: Duration = Duration::from_secs(3);
@@ -61,7 +61,7 @@ struct Notes {
     verdict: Verdict,
     is_invited: bool,
     longest_step: Duration,
-    /// The last batch whose unsaved steps were opened here. They do not outlive that process.
+    /// The last batch whose unsaved steps were opened here.
     #[serde(default)]
     followed: Option<TxnId>,
     /// When this node or a neighbour was last known to be restarting.
@@ -136,6 +136,7 @@ impl Team {
                 notes: Notes { restart_at: Some(Instant::now()), ..notes }.into(),
                 ..team
             };
+            team.unsaved.resume(&team.peers.0, team.id.uid, notes.followed);
         }
         team.follow_verdict();
         let team = Arc::new(team);
@@ -303,6 +304,16 @@ impl Team {
         result
     }
 
+    /// Stages this node's part of the unsaved steps.
+    pub async fn save(&self, user: &User, pid: u32) -> Result<(), Error> {
+        let saved = self.unsaved.save(user, pid).await;
+        if self.is_at_rest.initialized() {
+            // The rank asks the next process.
+            std::future::pending::<()>().await;
+        }
+        saved
+    }
+
     pub async fn take_from_child(
         self: &Arc<Self>,
         child: NodeId,
@@ -348,6 +359,11 @@ impl Team {
             || self.notes.lock().is_invited;
         let (op, from) = (partial.op, self.peers.0.node());
         if let Op::Pass(pass) = op {
+            // Once it is at rest, the steps are the next process's, which makes this round again.
+            let _rounds = self.rounds.lock();
+            if self.is_at_rest.initialized() {
+                return;
+            }
             partial.news.merge(self.unsaved.end_step(pass, self.is_stopping.initialized()));
         }
         let result = match parent {
@@ -370,12 +386,12 @@ impl Team {
         {
             self.hear(announcement);
         }
-        if let (Op::Pass(pass), Ok(result)) = (op, &result) {
-            self.unsaved.begin_step(pass, result);
-        }
         let rounds = self.rounds.lock();
         if !self.is_at_rest.initialized() {
-            if op == Op::Announce && self.is_stopping.initialized() {
+            if let (Op::Pass(pass), Ok(result)) = (op, &result) {
+                self.unsaved.begin_step(pass, result);
+            } else if op == Op::Announce && self.is_stopping.initialized() {
+                self.unsaved.close();
                 self.come_to_rest(&rounds);
             } else if op == Op::Announce && !self.broken.initialized() {
                 self.follow_verdict();
@@ -384,7 +400,7 @@ impl Team {
         }
     }
 
-    /// A node that comes to rest leaves this to its next process, since other nodes' claims would be lost.
+    /// A node that comes to rest leaves this to its next process, and so has no steps to hand over.
     fn follow_verdict(&self) {
         let mut notes = self.notes.lock();
         let verdict = notes.verdict;

@@ -6,13 +6,13 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use saltpan_engine::{Engine, UnsavedSteps};
 use saltpan_proto::team::{Pass, RoundResult, StepNews, Verdict};
-use saltpan_proto::{Error, Result, User};
+use saltpan_proto::{Error, Result, TxnId, User};
 
 use super::caller::{Caller, Kin};
 
 #[derive(Default)]
 pub(super) struct Unsaved {
-    /// None while the open step is an ordinary batch, and if the node has restarted since the last save.
+    /// None while the open step is an ordinary batch, and if the node has lost the steps in a restart.
     steps: Mutex<Option<Arc<UnsavedSteps>>>,
     /// The processes of this node's ranks.
     ranks: Mutex<BTreeSet<Kin>>,
@@ -39,6 +39,11 @@ impl Unsaved {
     pub fn follow(&self, engine: &Engine, uid: u32, verdict: Verdict) {
         let open = |(batch, version)| Arc::new(engine.open_unsaved_steps(uid, batch, version));
         self.replace(verdict.batch.zip(verdict.unsaved_from).map(open));
+    }
+
+    /// Takes over the steps that a verdict began at the node's last process.
+    pub fn resume(&self, engine: &Engine, uid: u32, batch: Option<TxnId>) {
+        self.replace(batch.and_then(|it| engine.resume_unsaved_steps(uid, it)).map(Arc::new));
     }
 
     pub fn close(&self) {

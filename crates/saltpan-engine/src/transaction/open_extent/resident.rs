@@ -29,7 +29,7 @@ impl OpenExtent {
     }
 
     /// False if the flash has no room. It then stays where it is.
-    async fn leave_memory(&self) -> bool {
+    pub async fn leave_memory(&self) -> bool {
         let stored = match &*self.stage.lock() {
             Stage::Sealed(stored) => stored.clone(),
             _ => return true,

@@ -13,7 +13,7 @@ use super::region::{Region, RegionMap};
 use crate::transaction::{self, BeginRequest};
 
 /// What one step has added on one node, beside its layers.
-#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Additions {
     /// The regions that were locked, and not written.
     pub locked: BTreeSet<Region>,
@@ -48,6 +48,13 @@ impl Footprint {
         }
         self.measured.extend(measured);
         self.entries += appends;
+    }
+
+    /// What gives this again if it is added to none.
+    pub fn as_additions(&self) -> Additions {
+        let locked = BTreeSet::from_iter(self.locked.iter().map(|(region, ())| region.clone()));
+        let (measured, rows) = (self.measured.clone(), self.rows.clone());
+        Additions { appends: self.entries - locked.len() as u64, locked, measured, rows }
     }
 
     pub fn has_locked(&self, region: &Region) -> bool {

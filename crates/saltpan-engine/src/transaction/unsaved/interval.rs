@@ -69,6 +69,8 @@ pub(super) struct State {
     claims: RegionMap<BTreeSet<Bytes>>,
     /// The regions that each open part writes, with its thread.
     pub open: BTreeMap<u64, (LockOwner, Vec<Region>)>,
+    /// Those of them whose end calls have come.
+    pub ending: BTreeSet<u64>,
     /// Those of this step's parts, which are placed at its end.
     pub holds: Vec<Weak<[Hold]>>,
     /// On the batch's node: who has ever claimed what, and how many claims that is.
@@ -81,6 +83,11 @@ impl State {
     pub fn claim(&mut self, declaration: Bytes, region: Option<&Region>, base: Base) {
         region.into_iter().for_each(|it| _ = self.claims.entry(it).insert(declaration.clone()));
         self.writes.insert(declaration, base);
+    }
+
+    /// On the batch's node: who has ever claimed each region.
+    pub fn claimants(&self) -> impl Iterator<Item = (&Region, &BTreeSet<NodeId>)> {
+        self.registry.0.iter()
     }
 
     pub fn has_claimed(&self, region: &Region) -> bool {
@@ -154,14 +161,15 @@ impl Interval {
     }
 
     /// On the batch's node: notes a node's claims, and gives the others that have had any of those bytes.
-    pub fn register(&self, caller: NodeId, regions: &[Region]) -> BTreeSet<NodeId> {
+    /// `None` once it is closed, since the node's next process would not know of them.
+    pub fn register(&self, caller: NodeId, regions: &[Region]) -> Option<BTreeSet<NodeId>> {
         let (mut rivals, (claimants, count)) = (BTreeSet::new(), &mut self.state.lock().registry);
         for region in regions {
             rivals.extend(claimants.meeting(region).into_iter().flat_map(|(_, nodes)| nodes));
             *count += usize::from(claimants.entry(region).insert(caller));
         }
         rivals.remove(&caller);
-        rivals
+        self.peers.is_open().then_some(rivals)
     }
 
     /// Gives up the claims that meet some regions, for a node that holds their locks. Gives what this node

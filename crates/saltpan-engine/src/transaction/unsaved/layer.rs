@@ -116,8 +116,12 @@ impl Stack {
         self.by_region.has_array(array)
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &Known> {
+        self.by_region.iter().flat_map(|(_, all)| all)
+    }
+
     pub fn own(&self) -> impl Iterator<Item = &Known> {
-        self.by_region.values().flatten().filter(|it| it.own.is_some())
+        self.all().filter(|it| it.own.is_some())
     }
 }
 

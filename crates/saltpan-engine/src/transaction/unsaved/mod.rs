@@ -15,6 +15,7 @@
 
 mod budget;
 mod footprint;
+mod handover;
 mod in_memory;
 mod interval;
 mod layer;
@@ -36,6 +37,7 @@ use saltpan_proto::{ArrayId, Error, Result, TxnId, User, Version, codec, schema}
 
 use self::footprint::Additions;
 pub use self::footprint::depends_on_length;
+pub(super) use self::handover::SavedSteps;
 pub use self::in_memory::MemoryWrite;
 pub(super) use self::in_memory::joined;
 use self::interval::{Interval, State, no_step};
@@ -70,6 +72,12 @@ impl UnsavedSteps {
         let interval = Arc::new(Interval { peers, batch, version, holders, state, turns, saved });
         node.unsaved.add_interval(&interval);
         Self(interval)
+    }
+
+    /// Those of the node's last process, if it has handed them over.
+    pub(crate) fn resume(node: &Node, uid: u32, batch: TxnId) -> Option<Self> {
+        let is_it = |it: &mut Self| (it.0.peers.uid, it.0.batch) == (uid, batch);
+        node.unsaved.handed_over.lock().extract_if(.., is_it).next()
     }
 
     /// Discards the writes, and fails all calls from now on.

@@ -53,7 +53,10 @@ pub(in crate::transaction) struct Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.interval.state.lock().open.remove(&self.number);
+        let mut state = self.interval.state.lock();
+        state.open.remove(&self.number);
+        state.ending.remove(&self.number);
+        drop(state);
         self.interval.turns.notify_waiters();
     }
 }
@@ -84,7 +87,7 @@ fn is_append(intent: &Intent) -> bool {
 
 fn base_of(txn: &Transaction, range: &OpenRange) -> Base {
     let OpenRange { opened, map, version, .. } = range;
-    Base { opened: opened.clone(), map: map.clone(), version: *version, _pins: txn.pins.clone() }
+    Base { opened: opened.clone(), map: map.clone(), version: *version, pins: txn.pins.clone() }
 }
 
 /// A range whose writes go no further than this node.
@@ -395,7 +398,11 @@ pub(in crate::transaction) async fn commit(
     let deadline = Instant::now() + within;
     let too_slow = |_| Error::refused("its bytes could not be written in time; run it again");
     let left = || deadline.saturating_duration_since(Instant::now());
-    let filled = timeout_at(deadline - within / 2, fill_small_updates(txn)).await.map_err(too_slow);
+    let fill = async {
+        turn.start_ending()?;
+        fill_small_updates(txn).await
+    };
+    let filled = timeout_at(deadline - within / 2, fill).await.map_err(too_slow);
     if let Err(error) = filled.flatten() {
         commit::abort(txn).await;
         return Err(error);
@@ -526,6 +533,12 @@ fn keep(txn: &Transaction, turn: &Turn, is_staged: bool, committed: &mut Committ
 }
 
 impl Turn {
+    fn start_ending(&self) -> Result<()> {
+        let mut state = self.interval.state.lock();
+        state.ending.insert(self.number);
+        self.interval.check_open(&state, self.step)
+    }
+
     /// Counts a block of the step. False if the last step's blocks were far more than memory holds: that
     /// memory then spares more flash as a cache, which keeps only one version, and keeps it compressed.
     pub fn offer_block(&self, bytes: u64) -> bool {

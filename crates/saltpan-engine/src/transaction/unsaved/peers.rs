@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::UnsavedSteps;
 use super::interval::Interval;
 use super::layer::{Known, Layer, LayerInfo};
 use super::region::Region;
@@ -63,7 +64,11 @@ pub(super) enum Reply {
 
 /// This node's intervals and layers, as other nodes and its own programs find them.
 #[derive(Default)]
-pub(crate) struct Catalog(Mutex<Entries>);
+pub(crate) struct Catalog {
+    entries: Mutex<Entries>,
+    /// The intervals of the node's last process, until their teams take them.
+    pub(super) handed_over: Mutex<Vec<UnsavedSteps>>,
+}
 
 #[derive(Default)]
 struct Entries {
@@ -72,13 +77,30 @@ struct Entries {
     layers: BTreeMap<u64, (u32, Weak<Layer>)>,
     /// The dead entries of `layers` are weeded out when it has this many.
     weed_at: usize,
-    holds: BTreeMap<u64, (Instant, Vec<Arc<Layer>>)>,
+    holds: BTreeMap<u64, Held>,
     is_expiring_holds: bool,
 }
 
+/// A [`Hold`], on the node that has its layers.
+struct Held {
+    renewed: Instant,
+    uid: u32,
+    terms: HoldTerms,
+    _layers: Vec<Arc<Layer>>,
+}
+
 impl Catalog {
+    pub(super) fn intervals(&self) -> Vec<Arc<Interval>> {
+        self.entries.lock().intervals.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// The holds of other nodes, each with its user.
+    pub(super) fn holds(&self) -> Vec<(u32, HoldTerms)> {
+        self.entries.lock().holds.values().map(|it| (it.uid, it.terms.clone())).collect()
+    }
+
     pub(super) fn add_interval(&self, interval: &Arc<Interval>) {
-        let intervals = &mut self.0.lock().intervals;
+        let intervals = &mut self.entries.lock().intervals;
         intervals.retain(|it| it.strong_count() > 0);
         intervals.push(Arc::downgrade(interval));
     }
@@ -88,12 +110,13 @@ impl Catalog {
         uid: u32,
         is_it: impl Fn(&Interval) -> bool,
     ) -> Option<Arc<Interval>> {
-        let all = Vec::from_iter(self.0.lock().intervals.iter().filter_map(Weak::upgrade));
-        all.into_iter().find(|it| it.peers.uid == uid && it.peers.is_open() && is_it(it))
+        self.intervals()
+            .into_iter()
+            .find(|it| it.peers.uid == uid && it.peers.is_open() && is_it(it))
     }
 
     pub(super) fn add_layer(&self, id: u64, uid: u32, layer: &Arc<Layer>) {
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         if entries.layers.len() >= entries.weed_at {
             entries.layers.retain(|_, (_, layer)| layer.strong_count() > 0);
             entries.weed_at = 64 + 2 * entries.layers.len();
@@ -101,8 +124,8 @@ impl Catalog {
         entries.layers.insert(id, (uid, Arc::downgrade(layer)));
     }
 
-    fn layer(&self, uid: u32, id: u64) -> Option<Arc<Layer>> {
-        self.0.lock().layers.get(&id).filter(|it| it.0 == uid)?.1.upgrade()
+    pub(super) fn layer(&self, uid: u32, id: u64) -> Option<Arc<Layer>> {
+        self.entries.lock().layers.get(&id).filter(|it| it.0 == uid)?.1.upgrade()
     }
 }
 
@@ -198,7 +221,7 @@ pub(super) struct HoldTerms {
     pub at: NodeId,
     id: u64,
     /// With none, the hold has ended.
-    layers: Vec<u64>,
+    pub layers: Vec<u64>,
 }
 
 impl Hold {
@@ -223,10 +246,12 @@ impl Hold {
 /// Places, renews or ends a hold on this node's layers. An end is remembered, since it may come first.
 pub(super) fn keep(node: &Arc<Node>, uid: u32, terms: HoldTerms) -> Result<()> {
     let layers =
-        Result::<Vec<_>>::from_iter(terms.layers.into_iter().map(|id| own_layer(node, uid, id)))?;
-    let mut entries = node.unsaved.0.lock();
-    if entries.holds.get(&terms.id).is_none_or(|(_, held)| !held.is_empty()) {
-        entries.holds.insert(terms.id, (Instant::now(), layers));
+        Result::<Vec<_>>::from_iter(terms.layers.iter().map(|&id| own_layer(node, uid, id)))?;
+    let mut entries = node.unsaved.entries.lock();
+    if entries.holds.get(&terms.id).is_none_or(|it| !it.terms.layers.is_empty()) {
+        entries
+            .holds
+            .insert(terms.id, Held { renewed: Instant::now(), uid, terms, _layers: layers });
     }
     if !std::mem::replace(&mut entries.is_expiring_holds, true) {
         node.host.spawn(expire_holds(node.clone()));
@@ -303,9 +328,14 @@ impl Server {
         let interval = |batch| node.unsaved.find(uid, |it| it.batch == batch);
         match request {
             Request::Claim { batch, caller, regions } => Ok(interval(batch)
-                .map_or(Reply::NoInterval, |it| Reply::Rivals(it.register(caller, &regions)))),
+                .and_then(|it| it.register(caller, &regions))
+                .map_or(Reply::NoInterval, Reply::Rivals)),
             Request::Yield { batch, step, regions, wait } => match interval(batch) {
-                Some(interval) => interval.give_way(step, &regions, wait).await.map(Reply::Layers),
+                Some(interval) => match interval.give_way(step, &regions, wait).await {
+                    // The node's next process may have it.
+                    _ if !interval.peers.is_open() => Ok(Reply::NoInterval),
+                    layers => layers.map(Reply::Layers),
+                },
                 None => Ok(Reply::NoInterval),
             },
             Request::Wait { batch, wait } => Ok(match interval(batch) {
@@ -340,8 +370,8 @@ impl Server {
 async fn expire_holds(node: Arc<Node>) {
     loop {
         sleep(RENEW_EVERY).await;
-        let mut entries = node.unsaved.0.lock();
-        entries.holds.retain(|_, (renewed, _)| renewed.elapsed() < HOLD_FOR);
+        let mut entries = node.unsaved.entries.lock();
+        entries.holds.retain(|_, it| it.renewed.elapsed() < HOLD_FOR);
         if entries.holds.is_empty() {
             return entries.is_expiring_holds = false;
         }

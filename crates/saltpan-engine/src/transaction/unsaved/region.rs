@@ -183,12 +183,8 @@ impl<T: Default> RegionMap<T> {
         self.0.contains_key(&array)
     }
 
-    pub fn values(&self) -> impl Iterator<Item = &T> {
-        self.0
-            .values()
-            .flat_map(BTreeMap::values)
-            .flat_map(BTreeMap::values)
-            .flat_map(BTreeMap::values)
+    pub fn iter(&self) -> impl Iterator<Item = (&Region, &T)> {
+        self.0.values().flat_map(BTreeMap::values).flat_map(BTreeMap::values).flatten()
     }
 }
 

@@ -100,7 +100,7 @@ async fn stage(interval: &Interval, (user, pid): (&User, u32), piles: &[Pile]) -
             )));
         }
         // Every node keeps its layers until the batch has committed, so none needs a hold.
-        let base = Base { opened, map: None, version: interval.version, _pins: Arc::default() };
+        let base = Base { opened, map: None, version: interval.version, pins: Arc::default() };
         let underlay = Underlay::new(peers, base, above.clone(), [].into())?;
         let leaves_fill = known.info.is_dense && above.len() == 1;
         let runs = layer.runs.iter().filter(|(_, it)| !leaves_fill || **it != Written::Fill);

@@ -10,12 +10,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use saltpan_proto::directory::Pin;
 use saltpan_proto::{
     BLOCK_BYTES, Error, ErrorKind, ExtentId, NodeId, Opened, Result, Selection, Version,
 };
 use saltpan_runtime::Buffer;
 
-use super::layer::{Known, Layer};
+use super::layer::{Known, Layer, LayerInfo};
 use super::peers::{self, Hold, Peers};
 use crate::membership::Pinned;
 use crate::shards::{Encoded, FetchError, Route, Urgency};
@@ -37,7 +38,7 @@ pub(super) struct Base {
     /// Present if its committed bytes show through.
     pub map: Option<Arc<ArrayMap>>,
     pub version: Version,
-    pub _pins: Arc<Mutex<Vec<Pinned>>>,
+    pub pins: Arc<Mutex<Vec<Pinned>>>,
 }
 
 pub(in crate::transaction) struct Underlay {
@@ -67,6 +68,18 @@ impl Underlay {
         let layers = layers.into_iter().map(with_bytes).collect::<Result<_>>()?;
         let id = peers.node.new_series_id().extent(0);
         Ok(Arc::new(Self { id, peers: peers.clone(), base, layers, _holds: holds }))
+    }
+
+    pub(super) fn layers(&self) -> impl Iterator<Item = &LayerInfo> {
+        self.layers.iter().map(|(layer, _)| &*layer.info)
+    }
+
+    /// Those that keep the committed bytes under the layers.
+    pub fn pins(&self) -> Vec<Pin> {
+        let Base { opened, map, pins, .. } = &self.base;
+        let (arrays, pins) =
+            ([opened.array.id].into_iter().chain(map.iter().map(|it| it.array())), pins.lock());
+        arrays.flat_map(|array| pins.iter().flat_map(move |it| it.held_of(array))).collect()
     }
 
     pub(super) fn depth(&self) -> usize {

@@ -3,7 +3,7 @@
 //! An empty batch holds that version, and the step's `read` ranges are opened as parts of it. So they
 //! follow the same rules as those of a step that is saved. A new one is opened only if the pool's version has moved.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -14,10 +14,12 @@ use saltpan_proto::team::StepVersion;
 use saltpan_proto::{Result, User};
 use tokio::time::sleep;
 
+use super::interval::Interval;
 use crate::calls::unpack;
 use crate::membership::Job;
 use crate::node::Node;
 use crate::transaction::begin::{open_batch, retry};
+use crate::transaction::returning::adopt_batch;
 
 /// Ending a batch moves the version too, and so has the next step open another. They are ended in groups,
 /// or a job in an idle pool would do both in every step.
@@ -73,10 +75,29 @@ impl Drop for Holders {
     }
 }
 
-/// They are committed, since the directory would remember each refusal for days. One that fails is refused
-/// when it is dropped.
+/// Takes over the batch that holds an open step's version from the node's last process, until that step has
+/// ended. If it is gone, the step's next read fails.
+pub(super) async fn keep_inherited(
+    node: Arc<Node>,
+    user: User,
+    held: StepVersion,
+    interval: Weak<Interval>,
+) {
+    let owner = LockOwner { pid: node.config.pid, thread: node.host.random() };
+    let Ok(batch) = adopt_batch(&node, held.holder, &user, owner).await else { return };
+    while interval.upgrade().is_some_and(|it| it.state.lock().version == Some(held)) {
+        sleep(END_EVERY).await;
+    }
+    join_all(batch.job.iter().map(|job| end(job))).await;
+}
+
 async fn end_soon(retired: Arc<Mutex<Vec<Job>>>) {
     sleep(END_EVERY).await;
     let jobs = std::mem::take(&mut *retired.lock());
-    join_all(jobs.iter().map(|job| job.publish(Command::Publish { txn: job.id() }))).await;
+    join_all(jobs.iter().map(end)).await;
+}
+
+/// It is committed, since the directory would remember a refusal for days. If that fails, dropping it refuses it.
+async fn end(job: &Job) {
+    let _ = job.publish(Command::Publish { txn: job.id() }).await;
 }
