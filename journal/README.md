@@ -22,6 +22,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [rights-follow-ids](rights-follow-ids.md) | Who may read a deleted array, and how does the pool know a view's holder? |
 | [forced-recovery](forced-recovery.md) | What may an operator's word vouch for, when voters are lost? |
 | [last-copies](last-copies.md) | When may a file be replaced or deleted, if the pool may rest on it? |
+| [second-readers](second-readers.md) | What does an import check, where the library that reads a file is wrong? |
 | [clones-and-copies](clones-and-copies.md) | How is a node kept from its clone, and a pool from its copy? |
 
 ## Transactions and the directory
@@ -808,6 +809,22 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [AVT6](bug-AVT6-no-note-of-a-kept-store.md) | For a day after a rebuild, nothing named the store that it lacked |
 | [AVT7](bug-AVT7-strided-holes-are-slow.md) | An array with every other column written is slow to archive and to keep (open) |
 | [AVT9](bug-AVT9-advice-to-stage-a-whole-project.md) | A refused overwrite advised copying a whole project to flash |
+| [K126](bug-K126-one-variable-by-several-routes.md) | Xarray decoded one variable differently by route |
+| [K123](bug-K123-an-import-believes-the-key.md) | An import merged different steps, and misordered dates in names |
+| [TIR13](bug-TIR13-an-index-of-a-million-chunks.md) | An import in place of a million small chunks was killed for memory |
+| [TIR11](bug-TIR11-a-bad-chunk-fails-its-neighbours.md) | A bad tile or chunk in place failed its neighbours, even once it was overwritten |
+| [SHR9](bug-SHR9-diff-misses-dimensions.md) | `diff` missed the dimensions of groups |
+| [REP10](bug-REP10-a-list-in-utf-16.md) | An `@list` in UTF-16 gave a traceback |
+| [REP9](bug-REP9-an-infinite-missing-value.md) | A served array's own `zarr.json` did not mask an infinite `missing_value` |
+| [REP4](bug-REP4-an-empty-etag.md) | An object with an empty ETag read as a mix of old and new |
+| [TIR4](bug-TIR4-a-replaced-file-under-the-old-dates.md) | An append in place stored a replaced file's values under the old file's dates |
+| [REP7](bug-REP7-an-empty-shard.md) | An import took a shard of no bytes for unwritten values |
+| [REP6](bug-REP6-a-short-blosc-chunk.md) | An import read past the end of a short Blosc chunk |
+| [REP8](bug-REP8-nczarr-bytes-and-characters.md) | An NCZarr store with a byte or a character was refused whole |
+| [REP5](bug-REP5-compressed-nczarr-scrambled.md) | A compressed Zarr store of libnetcdf's came in as garbage |
+| [REP3](bug-REP3-an-axis-without-a-scale.md) | An HDF5 file with a scale on only some axes, or in a sibling group, could not be imported |
+| [REP2](bug-REP2-a-scale-without-values.md) | An import died of SIGSEGV on an HDF5 scale with no values |
+| [REP1](bug-REP1-hdf5-cut-to-its-scale.md) | An import cut an HDF5 dataset to the length of its dimension scale |
 | [GRD1](bug-GRD1-a-suggested-rm-deletes-another-dataset.md) | The command that an import suggested deleted another dataset |
 | [TIR6](bug-TIR6-an-unmounted-file-system-called-lost.md) | Files on a file system that was away inside an archive were called lost |
 | [K103](bug-K103-archive-under-an-empty-mount-point.md) | `saltpan up --archive` took an empty mount point for the archive |

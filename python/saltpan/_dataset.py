@@ -170,6 +170,27 @@ class Dataset:
             )
         return flat
 
+    def dimensions(self) -> dict[tuple[str, str], int]:
+        """The present length of each dimension, by the group that has it and by its name."""
+        dims = self.named_dims()
+        lengths = {(at, n): size for at, g in self.groups.items() for n, size in g.dims.items()}
+        recorded, used = {dim for _, dim in lengths}, set()
+        for each in self.variables:  # Zarr and xarray say whose a dimension is only by this.
+            if dims[each.path] == (each.name,) and each.name not in recorded:
+                lengths[each.group, each.name] = each.shape[0]
+        for variable in sorted(self.variables, key=lambda each: each.path.count("/")):
+            for dim, length in zip(dims[variable.path], variable.shape, strict=True):
+                home = variable.group
+                while home and (home, dim) not in lengths:
+                    home = home.rpartition("/")[0]
+                # The first variable decides, since it may have grown since it was imported.
+                is_free = (home, dim) in lengths and (home, dim) not in used
+                if not is_free and lengths.get((home, dim)) != length:
+                    home = variable.group
+                lengths[home, dim] = length
+                used.add((home, dim))
+        return lengths
+
     def named_dims(self) -> dict[str, tuple[str, ...]]:
         """Each variable's dimensions, by path, such that one name in one group has one length.
 

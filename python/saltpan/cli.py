@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 import saltpan
-from saltpan import housekeeping
+from saltpan import _lists, housekeeping
 from saltpan._crew import NoLeader, is_first_task
 from saltpan._help import EPILOGS
 from saltpan._s3 import S3Path, located
@@ -55,10 +55,23 @@ class _Parser(argparse.ArgumentParser):
         super().__init__(**options)
         self.register("action", None, _StoreOnce)
 
-    def convert_arg_line_to_args(self, arg_line: str) -> list[str]:
-        """Editors leave blank lines, spaces and a byte order mark in a list of files."""
-        name = arg_line if os.path.exists(arg_line) else arg_line.removeprefix("\ufeff").strip()
-        return [name] if name else []
+    def parse_known_args(self, args: Any = None, namespace: Any = None) -> Any:
+        """The arguments of an import may include lists."""
+        if self.prog.endswith(" import"):
+            args = [*self._with_lists(args)]
+        return super().parse_known_args(args, namespace)
+
+    def _with_lists(self, args: Sequence[str], within: tuple[str, ...] = ()) -> Iterator[str]:
+        for each in args:
+            if not each.startswith("@"):
+                yield each
+            elif each in within:
+                self.error(f"the list {each[1:]!r} names itself")
+            else:
+                try:
+                    yield from self._with_lists(_lists.read(each[1:]), (*within, each))
+                except (OSError, ValueError) as error:
+                    self.error(str(error))
 
     def error(self, message: str) -> NoReturn:
         self.exit(2, f"saltpan: {message}; see `{self.prog} --help`\n")
@@ -67,9 +80,7 @@ class _Parser(argparse.ArgumentParser):
 def _parser() -> argparse.ArgumentParser:
     parser = _Parser(prog="saltpan")
     commands = parser.add_subparsers(dest="command", required=True)
-    load = commands.add_parser(
-        "import", description="Load netCDF files or Zarr stores.", fromfile_prefix_chars="@"
-    )
+    load = commands.add_parser("import", description="Load netCDF files or Zarr stores.")
     load.add_argument(
         "files",
         metavar="FILE",

@@ -7,10 +7,12 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 
 import saltpan
 from archives.sources import DIMS, assert_in_place, field, write_netcdf, write_steps
-from saltpan.transfer import import_files, stage
+from saltpan.housekeeping import back_up
+from saltpan.transfer import archive, import_files, stage
 
 APPEND = {"along": "time", "append": True, "in_place": True}
 pytestmark = pytest.mark.filterwarnings("ignore:.*repeated step", "ignore:Consolidated metadata")
@@ -115,3 +117,33 @@ def test_arc3_to_open_the_mounts_file_needs_no_source(stand_ins, pool, folder, t
     pool.move("e/temp", "d/gone")
     assert printed("d.z.values, d.time.dt.day.values") == "[7 8 9] [1 2 3 4 5 6]"
     assert printed("d.temp.values.tolist()") == str(values.tolist())
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("seed", range(6))
+def test_tir11_a_bad_chunk_fails_exactly_its_own_elements(pool, folder, tmp_path, seed):
+    draw, values = np.random.default_rng(seed), field(seed, (4, 24, 64))
+    chunks = [int(draw.choice(it)) for it in ([1, 4], [8, 24], [16, 32])]
+    zarr.create_array(folder / "v.zarr", data=values, chunks=chunks)
+    import_files(pool, [folder / "v.zarr"], "d", in_place=True)
+    numbers = [draw.integers(n // it) for n, it in zip(values.shape, chunks, strict=True)]
+    (folder / "v.zarr/c" / "/".join(map(str, numbers))).unlink()
+    box = tuple(slice(n * it, (n + 1) * it) for n, it in zip(numbers, chunks, strict=True))
+    (is_bad := np.zeros(values.shape, bool))[box] = True
+    array = pool.open("d/v")
+    for _ in range(40):
+        edges = [sorted(draw.choice(n + 1, 2, replace=False)) for n in values.shape]
+        index = tuple(slice(a, b, int(draw.choice([1, 1, 2, 33]))) for a, b in edges)
+        if is_bad[index].any():
+            with pytest.raises(saltpan.RangeLost, match="is gone"):
+                array[index]
+        else:
+            np.testing.assert_array_equal(array[index], values[index])
+    array[box] = values[box]
+    np.testing.assert_array_equal(array[:], values)
+    with array.read() as view:
+        np.testing.assert_array_equal(view, values)
+    back_up(pool, "d", tmp_path / "backup")
+    stage(pool, "d")
+    archive(pool, "d", to="files")
+    np.testing.assert_array_equal(array[:], values)

@@ -56,3 +56,16 @@ def test_a_store_keeps_a_packing_as_xarrays_own_does_and_an_import_has_its_types
     xr.testing.assert_identical(xr.open_zarr(store).v, xr.open_zarr(folder / "own.zarr").v)
     import_dataset(pool, store, "back")
     assert opened(pool, "back").v.to_numpy().tobytes() == opened(pool, "d").v.to_numpy().tobytes()
+
+
+@pytest.mark.open_bug("K126", cases=["scale", "archive-bytes"])
+@pytest.mark.parametrize("case", ["scale", "bytes"])
+@pytest.mark.parametrize("how", ["archive", "export"])
+def test_xarray_gives_the_pools_values_for_a_store(pool, folder, how, case):
+    packing = {"scale_factor": np.float32(0.0013), "add_offset": np.float32(273.15)}
+    cases = {
+        "scale": ("i2", [1, 30001], packing),
+        "bytes": ("S2", [b"NA", b"ab"], {"missing_value": b"NA"}),
+    }
+    store = stored(pool, how, folder, *cases[case])
+    xr.testing.assert_equal(xr.open_zarr(store).load(), opened(pool, "d"))

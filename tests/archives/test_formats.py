@@ -2,6 +2,7 @@
 
 import itertools
 import shutil
+import tracemalloc
 import warnings
 from pathlib import Path
 
@@ -17,7 +18,9 @@ from zarr import codecs
 from archives.sources import DIMS, SHAPE, assert_in_place, field, write_netcdf, write_steps
 from saltpan import housekeeping
 from saltpan.transfer import import_files
+from saltpan.transfer._formats import Reader
 from saltpan.transfer.in_place import _tables
+from saltpan.transfer.in_place._netcdf import grid
 from transfer.archives import ocean
 from transfer.test_transfer import LEVITUS
 
@@ -323,3 +326,18 @@ def test_real_files(pool, folder):
         assert sum(it.external_bytes for it in arrays) > 0.9 * sum(it.nbytes for it in arrays)
         pool.delete("d", recursive=True)
         pool.delete("copy", recursive=True)
+
+
+def test_tir13_the_listing_of_a_files_chunks_takes_little_memory(tmp_path):
+    with netCDF4.Dataset(path := tmp_path / "a.nc", "w") as file:
+        file.createDimension("time", 20_000), file.createDimension("x", 2)
+        file.createVariable("v", "f4", ("time", "x"), chunksizes=(1, 2))[:] = 1
+    with Reader().open(path) as dataset:
+        tracemalloc.start()
+        try:
+            chunks = grid(path, dataset.variables[0])
+            kept_bytes, _ = tracemalloc.get_traced_memory()
+        finally:
+            tracemalloc.stop()
+    assert chunks.find((19_999, 0)).size == 8
+    assert kept_bytes < 40 * 20_000

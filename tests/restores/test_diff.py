@@ -95,3 +95,25 @@ def test_every_field_of_an_array_is_compared_or_is_no_content(pool: saltpan.Pool
     others |= {"archived_bytes", "placement"}
     info = pool.create("a", 1, "f4")._describe()
     assert {each for each in dir(info) if not each.startswith("_")} == compared | others
+
+
+@pytest.mark.parametrize("change", ["own time", "unlimited", "further", "control"])
+def test_shr9_the_dimensions_of_groups_are_compared(
+    pool: saltpan.Pool, tmp_path: Path, change: str
+) -> None:
+    for name, how in {"a": None, "b": change}.items():
+        with netCDF4.Dataset(tmp_path / name, "w") as root:
+            root.createDimension("time", None if how == "unlimited" else 3)
+            root.createVariable("time", "i4", "time")[:] = [10, 20, 30]
+            forecast = root.createGroup("forecast")
+            if how in ("own time", "further"):
+                forecast.createDimension("time" if how == "own time" else "member", 3)
+            forecast.createVariable("temp", "f8", "time")[:] = [1, 2, 3]
+        import_dataset(pool, tmp_path / name, name)
+    inner = "'a/forecast' and 'b/forecast' differ in the dimension"
+    assert [*diff(pool, "a", "b")] == {
+        "own time": [f"{inner} 'time': none and 3"],
+        "unlimited": ["'a' and 'b' differ in the dimension 'time': 3 and 3 (unlimited)"],
+        "further": [f"{inner} 'member': none and 3"],
+        "control": [],
+    }[change]

@@ -72,6 +72,25 @@ def test_kept_bytes_need_no_object(pool, s3, indexed):
     np.testing.assert_array_equal(pool.open("d/temp")[...], field())
 
 
+def test_rep4_an_object_with_an_empty_etag_is_copied(pool, s3, prefix, tmp_path):
+    def without_tags(request):
+        headers = {"ETag": '""', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
+        if "range" not in request.headers:
+            body = whole * (request.method == "GET")
+            return 200, headers | {"Content-Length": str(len(whole))}, body
+        first, last = map(int, request.headers["range"].removeprefix("bytes=").split("-"))
+        span = f"bytes {first}-{min(last, len(whole) - 1)}/{len(whole)}"
+        return 206, headers | {"Content-Range": span}, whole[first : last + 1]
+
+    url = s3.put(write_netcdf(tmp_path / "a.nc", field()), f"{prefix}/a.nc")
+    whole = (tmp_path / "a.nc").read_bytes()
+    s3.answer = without_tags
+    with pytest.warns(UserWarning, match="'temp' is copied.*no ETag"):
+        in_place(pool, [url], "d")
+    assert pool.open("d/temp").external_bytes == 0
+    np.testing.assert_array_equal(pool.open("d/temp")[...], field())
+
+
 @pytest.mark.parametrize("shape", [SHAPE, (1, 2, 2)], ids=["alike", "shorter"])
 @pytest.mark.parametrize("obeys", [True, False], ids=["with If-Match", "without"])
 def test_a_replaced_object_has_changed(pool, s3, indexed, tmp_path, shape, obeys):

@@ -121,8 +121,8 @@ def test_every_client_gets_an_unpacked_array_that_says_how_it_is_stored(
         assert np.isnan(got.fill_value)
 
 
-def test_a_client_gets_exact_values_where_xarray_spoils_them_in_the_pool(stand_ins, pool):
-    """SVT5."""
+def test_values_that_xarray_would_spoil_are_exact_served_and_in_the_pool(stand_ins, pool):
+    """SVT5 and K126."""
     add(pool, "tens", np.array([30000], "i2"), {"scale_factor": np.int16(10)})
     packing = {"scale_factor": np.float32(1), "add_offset": np.float32(0), "_FillValue": -1}
     add(pool, "when", np.array([2**29 + 1], "i4"), packing | {"units": "seconds since 1970-01-01"})
@@ -130,3 +130,20 @@ def test_a_client_gets_exact_values_where_xarray_spoils_them_in_the_pool(stand_i
         got = xr.open_zarr(server.url, zarr_format=2, chunks=None).load()
     assert got["tens"][0] == 300000
     assert got["when"][0] == np.datetime64(2**29 + 1, "s")
+    assert_decoded_alike(got, own := xr.open_dataset("d", engine="saltpan", pool=pool).load())
+    assert own["tens"].encoding["scale_factor"].dtype == "i2"
+    raw = xr.open_dataset("d", engine="saltpan", pool=pool, decode_cf=False)
+    assert raw["when"].scale_factor.dtype == "f4"
+
+
+@pytest.mark.parametrize("fill", [None, np.nan, -9.5, -np.inf])
+def test_rep9_an_arrays_own_document_masks_an_infinite_missing_value(stand_ins, pool, fill):
+    values, marks = np.array([1, -np.inf, -9.5, np.inf], "f4"), {"missing_value": -np.inf}
+    add(pool, "sub/v", values, marks | ({} if fill is None else {"_FillValue": np.float32(fill)}))
+    add(pool, "sub/both", values, {"missing_value": np.array([np.inf, -np.inf], "f4")})
+    wanted = xr.open_dataset("d/sub", engine="saltpan", pool=pool).load()
+    with served(stand_ins, "d") as server:
+        assert_decoded_alike(xr.open_zarr(f"{server.url}/sub", zarr_format=2), wanted)
+        got = xr.open_zarr(f"{server.url}/sub", zarr_format=3)
+        assert_decoded_alike(got, wanted.drop_vars("both"))
+        assert "sub/both (format 3 can mask only one infinity" in server.log()

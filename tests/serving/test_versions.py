@@ -106,6 +106,14 @@ def test_an_unused_old_version_expires_loudly_and_the_present_one_stays(stand_in
         all_read(readers(server.newest(), "sst"), 7)
 
 
+def test_rep10_a_token_may_follow_a_byte_order_mark(stand_ins, pool, tmp_path):
+    create(pool)
+    (token := tmp_path / "token").touch(0o600)
+    token.write_text("t" * 32 + "\r\n", "utf-8-sig")
+    with served(stand_ins, "bay", "--token-file", token) as server:
+        assert f"/{'t' * 32}/" in server.url
+
+
 def test_a_later_server_takes_no_url_of_an_earlier_one_for_its_own(stand_ins, pool, tmp_path):
     array, token = create(pool), tmp_path / "token"
     token.touch(0o600)

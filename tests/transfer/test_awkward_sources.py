@@ -113,6 +113,21 @@ def test_a_list_of_files_is_read_as_editors_save_it(
     assert pool.open("run/time")[:].tolist() == [0, 1]
 
 
+@pytest.mark.parametrize("encoding", ["utf-16", "utf-32", "utf-16-le", "empty"])
+def test_rep10_a_list_is_read_by_its_byte_order_mark_or_refused_by_name(
+    stand_ins: StandIns, pool: saltpan.Pool, tmp_path: Path, encoding: str
+) -> None:
+    xr.Dataset({"sst": ("time", [1.0])}).to_netcdf(path := tmp_path / "é.nc")
+    text = b"\n" if encoding == "empty" else f"{path}\r\n".encode(encoding)
+    (tmp_path / "list.txt").write_bytes(text)
+    done = stand_ins.command("import", f"@{tmp_path}/list.txt", "run", check=False)
+    if encoding in ("utf-16", "utf-32"):
+        assert pool.open("run/sst")[:].tolist() == [1]
+    else:
+        assert (done.returncode, done.stderr.count("\n")) == (2, 1)
+        assert "list.txt" in done.stderr
+
+
 @pytest.mark.parametrize("form", ["netcdf4", "classic"], ids=["netcdf4", "control"])
 def test_a_step_that_is_added_to_an_export_is_filled(
     pool: saltpan.Pool, tmp_path: Path, form: str

@@ -162,7 +162,7 @@ def test_equal_steps_of_a_constant_field_are_not_dropped(pool, tmp_path, layout)
 
 
 def test_the_steps_that_are_dropped_are_counted(pool, tmp_path):
-    files = save(tmp_path, *(steps([n] * 2, [0, 12], "hours") for n in range(3)))
+    files = save(tmp_path, *(steps([n] * 2, [0, 12], DAYS) for n in range(3)))
     with pytest.warns(UserWarning, match="`--overlap last` drops 4 repeated steps"):
         assert joined(pool, files, overlap="last") == [2, 2]
 
@@ -422,3 +422,51 @@ def test_the_labels_that_names_give_have_one_type(pool, tmp_path):
     pool.delete("run", recursive=True)
     joined(pool, [files["2"]], **how)
     refuse(pool, [files["0.5"]], "import all the files anew", append=True, **how)
+
+
+@pytest.mark.parametrize("overlap", ["first", "last"])
+def test_k123_overlap_drops_no_whole_file_by_a_key_that_may_start_again(pool, tmp_path, overlap):
+    files = save(tmp_path, *(steps([2 * n, 2 * n + 1], [0.0, 12.0], "hours") for n in range(3)))
+    refuse(pool, files, "would drop all of.*`--by order`.*leave its file out", overlap=overlap)
+    assert joined(pool, [files[0], files[0]], overlap=overlap) == [0, 1]
+
+
+def named(folder, *names):
+    for place, name in enumerate(names):
+        xr.Dataset({"v": ("time", [place])}).to_netcdf(folder / f"part-{name}.nc")
+    return sorted(folder.glob("part-*.nc"))
+
+
+@pytest.mark.parametrize(
+    ("names", "format"),
+    [
+        (["112000", "122000", "012001"], "%m%Y"),
+        (["31122000", "01012001"], "%d%m%Y"),
+        (["12312000", "01012001"], "%m%d%Y"),
+        (["311275", "010176"], "%d%m%y"),
+        (["201011", "201012", "201101"], None),
+        (["010101", "010112", "010201"], None),
+        (["20101231", "20110101"], None),
+        (["00000720", "00001440", "00012000"], None),
+    ],
+)
+def test_k123_digits_that_may_be_dates_in_another_order_need_a_format(
+    pool, tmp_path, names, format
+):
+    files, how = named(tmp_path, *names), BY_NAME
+    if format:
+        refuse(pool, files, f"may be dates.*`--name-format time={format}`", **how)
+        how = how | {"name_format": {"time": format}}
+    assert joined(pool, files, **how) == [*range(len(names))]
+
+
+@pytest.mark.open_bug("K123", raises=pytest.fail.Exception)
+@pytest.mark.parametrize("case", ["two runs", "appended"])
+def test_k123_files_that_are_not_of_one_series_are_refused(pool, tmp_path, case):
+    if case == "two runs":
+        files = save(tmp_path, *(steps([100 * (n % 2) + n], [n], DAYS) for n in range(4)))
+        refuse(pool, files, "run")
+    else:
+        files = save(tmp_path, *(steps([n], [12.0], "hours") for n in range(2)))
+        joined(pool, files[:1])
+        refuse(pool, files[1:], "--by order", append=True, overlap="last")

@@ -26,7 +26,7 @@ impl Token {
             let is_private = file.metadata()?.permissions().mode() & 0o077 == 0;
             ensure!(is_private, "other users can open it; run `chmod 600` on it");
             file.take(2 * *LETTERS.end() as u64).read_to_string(&mut text)?;
-            let text = text.trim();
+            let text = text.trim_start_matches('\u{feff}').trim();
             let is_plain = text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_".contains(&it));
             ensure!(
                 is_plain && LETTERS.contains(&text.len()),

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from saltpan._dataset import from_nodes
 from saltpan._encoding import decode_attrs, encode_attrs
 from saltpan._receipt_tables import NOTE_KEY, ORIGIN_KEY
 from saltpan.array import Array
@@ -39,6 +40,37 @@ def diff(pool: Pool, one: str, other: str) -> Iterator[str]:
                 yield from (f"{names} {how}" for how in _differences(ours[path], theirs[path]))
             else:
                 yield f"only {one if path in ours else other!r} has {path!r}"
+        yield from _dimension_differences((one, ours), (other, theirs))
+
+
+def _dimension_differences(*sides: tuple[str, dict[str, Array | Group]]) -> Iterator[str]:
+    """Those that the lines about arrays have not shown: whose it is, unlimited, or unused."""
+    (_, ours), (_, theirs) = sides
+    alike = {at for at in ours.keys() & theirs.keys() if _axes(ours[at]) == _axes(theirs[at])}
+    others = (it for _, members in sides for at, it in members.items() if at not in alike)
+    shown = {dim for it in others if isinstance(it, Array) for dim in it.dims or ()}
+    found = [_dimensions(top, [members[at] for at in alike]) for top, members in sides]
+    for key in sorted(found[0].keys() | found[1].keys()):
+        if key[1] not in shown and found[0].get(key) != found[1].get(key):
+            names = " and ".join(repr(members[key[0]].name) for _, members in sides)
+            lengths = " and ".join(each.get(key, "none") for each in found)
+            yield f"{names} differ in the dimension {key[1]!r}: {lengths}"
+
+
+def _axes(member: Array | Group) -> object:
+    return (member.dims, member.shape) if isinstance(member, Array) else None
+
+
+def _dimensions(top: str, members: list[Array | Group]) -> dict[tuple[str, str], str]:
+    groups = [it._describe() for it in members if isinstance(it, Group)]
+    if not groups:
+        return {}
+    dataset = from_nodes(top, [it for it in members if isinstance(it, Array)], groups)
+    dataset.variables.sort(key=lambda it: it.path)  # Their order is no difference.
+    return {
+        (at, dim): f"{length}{' (unlimited)' * (dim in dataset.groups[at].unlimited)}"
+        for (at, dim), length in dataset.dimensions().items()
+    }
 
 
 def _members(snapshot: Snapshot, top: str) -> dict[str, Array | Group]:

@@ -66,7 +66,9 @@ def import_dataset(
             if room_check:
                 _room.check_variables(pool, name, dataset.variables)
             arrays = hidden.create(dataset)
-            copy_variables(pool, dataset.variables, arrays, jobs, progress, is_to_pool=True)
+            copy_variables(
+                pool, dataset.variables, arrays, jobs, progress, is_to_pool=True, file=source
+            )
         if listed:
             reader.check_unchanged(source, listed)
         hidden.publish_new(arrays)

@@ -62,6 +62,7 @@ def copy_variables(
     *,
     is_to_pool: bool = False,
     most_tile_bytes: int = MOST_TILE_BYTES,
+    file: object = "the file",
 ) -> None:
     """Copy each variable into its target, which takes `target[tile] = values`."""
     if jobs < 1:
@@ -88,7 +89,7 @@ def copy_variables(
             fitting = jobs * tile_bytes // (math.prod(shape) * variable.dtype.itemsize)
             for tile in tiles(variable.shape, shape):
                 running = _wait_for_fewer(running, max(1, min(jobs, fitting)), bar.update)
-                running.add(threads.submit(_copy_tile, variable, target, tile))
+                running.add(threads.submit(_copy_tile, variable, target, tile, file))
         _wait_for_fewer(running, 1, bar.update)
 
 
@@ -155,8 +156,8 @@ def read_tile(variable: Variable, tile: Tile, file: object = "the file") -> NDAr
         ) from error
 
 
-def _copy_tile(variable: Variable, target: Any, tile: Tile) -> int:
-    values = read_tile(variable, tile)
+def _copy_tile(variable: Variable, target: Any, tile: Tile, file: object = "the file") -> int:
+    values = read_tile(variable, tile, file)
     if values.dtype.names and hasattr(target, "dtype"):
         values = values.astype(target.dtype, copy=False)  # Zarr would not swap the fields' bytes.
     target[tile or ...] = values

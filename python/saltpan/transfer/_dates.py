@@ -12,6 +12,9 @@ Date = tuple[int, int, int, int, int, Fraction]
 """From the year to the second. Text names no calendar, so it may be February 30, or in year 0."""
 
 _MONTH_DAYS = (31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31)
+_YEAR_LAST = {6: ("%m%Y", "%d%m%y", "%m%d%y"), 8: ("%d%m%Y", "%m%d%Y")}
+"""By their number of digits."""
+_USUAL_YEARS = range(1800, 2200)
 _ISO = re.compile(
     r"(\d{4})-(0[1-9]|1[0-2])(?:-([0-3]\d)"
     r"(?:[T_ ](\d\d)(?::(\d\d)(?::(\d\d(?:\.\d+)?))?(Z|[+-]\d\d:?\d\d)?)?)?)?",
@@ -30,6 +33,21 @@ def parse(text: str, format: str | None) -> Date | None:
                 return (*_fields(datetime.fromisoformat(text))[:5], Fraction(second or 0))
             clock = int(hour or 0), int(minute or 0), Fraction(second or 0)
             return int(year), int(month), int(day or 1), *clock
+    return None
+
+
+def other_order(texts: Sequence[str]) -> str | None:
+    """A format with the year last, in which all these digits are dates that rise otherwise."""
+    widths = {*map(len, texts)}
+    formats = _YEAR_LAST.get(widths.pop(), ()) if len(widths) == 1 else ()
+    for format in formats:
+        dates = [parse(text, format) for text in sorted(texts)]
+        known = [date for date in dates if date and date[0] in _USUAL_YEARS]
+        is_year_first = format.endswith("%y") and any(
+            all(parse(text, first) for text in texts) for first in ("%Y%m", "%y%m%d")
+        )
+        if len(known) == len(dates) and known != sorted(known) and not is_year_first:
+            return format
     return None
 
 

@@ -33,10 +33,22 @@ class Naming(NamedTuple):
     """Whether labels are numbers. All of a dimension's have one type, which `among` settles."""
 
     def among(self, sources: Iterable[str], stored: np.dtype[Any] | None) -> "Naming":
-        """With the stored labels' type, or else with numbers only if every name is a whole one."""
-        if stored is not None:
-            return self._replace(are_numbers=stored.kind not in "SU")
-        return self._replace(are_numbers=all(_WHOLE.fullmatch(self.text(it)) for it in sources))
+        """With the stored labels' type, or else with numbers only if every name is a whole one.
+
+        Raises if those numbers could be dates that are in another order.
+        """
+        if stored is not None and stored.kind in "SU":
+            return self._replace(are_numbers=False)
+        texts = [*map(self.text, sources)]
+        are_whole = all(map(_WHOLE.fullmatch, texts))
+        if are_whole and not self.format and (format := _dates.other_order(texts)):
+            raise ValueError(
+                f"{min(texts)!r} and the other numbers in the names may be dates, which would put "
+                f"the files in another order; if so pass "
+                f"{option('--name-format', f'{self.dim}={format}')}, and otherwise give the files "
+                "in their order without `--from-name`"
+            )
+        return self._replace(are_numbers=are_whole or stored is not None)
 
     def text(self, source: str) -> str:
         """What the pattern's group matches."""
@@ -50,8 +62,8 @@ class Naming(NamedTuple):
         if any(map(_has_groups_apart, matches)):
             raise ValueError(
                 f"the pattern {pattern!r} has several groups; give "
-                f"{option('--from-name', f'{dim}=')} one group "
-                "round all of the text that counts, and write any others as (?:...)"
+                f"{option('--from-name', f'{dim}=')} one group round all of the text that counts, "
+                "and write any others as (?:...)"
             )
         found = {it[it.lastindex or 0] for it in matches} - {""}
         if len(found) != 1:
@@ -72,8 +84,7 @@ class Naming(NamedTuple):
         raise ValueError(
             f"{text!r}, in {source}, is no {wanted}, so it cannot order the files; say how to read "
             f"it, as in {option('--name-format', f'{self.dim}=%b%Y')}, or give the files in their "
-            "order without "
-            "`--from-name`"
+            "order without `--from-name`"
         )
 
     def label(self, source: str) -> tuple[int | str, dict[str, str]]:

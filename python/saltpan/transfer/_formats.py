@@ -20,6 +20,7 @@ from saltpan._dataset import Dataset, lineage
 from saltpan._encoding import encode_element, missing_element
 from saltpan._s3 import Location, S3Path
 from saltpan.transfer import _editing, _kinds, s3
+from saltpan.transfer._copying import SourceError
 from saltpan.transfer._kinds import Kind
 
 ZARR_METADATA = ("zarr.json", ".zgroup", ".zarray", ".zattrs", ".zmetadata")
@@ -42,14 +43,15 @@ class Reader:
     """Tells this import's listings of S3 from an earlier one's, in any process."""
 
     @contextlib.contextmanager
-    def open(self, path: Location) -> Iterator[Dataset]:
+    def open(self, path: Location, known: str | None = None) -> Iterator[Dataset]:
         """The dataset in a netCDF file, a Zarr store or an Icechunk repository.
 
+        It raises unless that has the fingerprint which is `known` from an earlier look.
         Leaving the block raises if that has changed, so nothing that was read may be published
         in it. The libraries read what was cut off or moved away as zeros.
         On S3 each read checks its object, and only `check_unchanged` lists the source again.
         """
-        with self._reading(path) as dataset:
+        with self._reading(path, known) as dataset:
             _editing.rename(dataset, self.rename)
             _editing.set_attrs(dataset, self.attrs)
             for dim, naming in self.labelled.items():
@@ -59,14 +61,19 @@ class Reader:
             yield dataset
 
     @contextlib.contextmanager
-    def _reading(self, path: Location) -> Iterator[Dataset]:
+    def _reading(self, path: Location, known: str | None) -> Iterator[Dataset]:
         if self.revision and (isinstance(path, S3Path) or _kinds.of(path) != Kind.ICECHUNK):
             raise ValueError(f"{str(path)!r} is no Icechunk repository; leave out `--revision`")
         if isinstance(path, S3Path):
-            with s3.reading(path, s3.kept_listing(path, self.run), self.drop) as dataset:
+            objects = s3.kept_listing(path, self.run)
+            if known and s3.fingerprint(objects) != known:
+                raise _changed(path, known)
+            with s3.reading(path, objects, self.drop) as dataset:
                 yield dataset
             return
         before, kind = self.fingerprint(path), _kinds.of(path)
+        if known and before != known:
+            raise _changed(path, known)
         snapshot = [before] * (kind == Kind.ICECHUNK)
         with _reader_of(kind).reading(path, self.drop, *snapshot) as dataset:
             yield dataset
@@ -86,13 +93,8 @@ class Reader:
     def check_unchanged(self, path: Location, before: str) -> None:
         """Raises unless it still has the fingerprint `before`."""
         now = s3.fingerprint(s3.listing(path)) if isinstance(path, S3Path) else None
-        if (now or self.fingerprint(path)) == before:
-            return
-        if isinstance(path, Path) and path.is_dir() and _kinds.of(path) == Kind.ICECHUNK:
-            raise OSError(
-                f"{str(path)!r} got a commit while it was read; pass {option('--revision', before)}"
-            )
-        raise OSError(f"{str(path)!r} changed while it was read; import it again once it is whole")
+        if (now or self.fingerprint(path)) != before:
+            raise _changed(path, before)
 
     def fingerprint(self, path: Location) -> str:
         """Changes whenever a file does, or any file in a store. A repository's is a snapshot."""
@@ -107,6 +109,13 @@ class Reader:
                 facts = (file, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
                 digest.update(repr(facts).encode())
         return digest.hexdigest()
+
+
+def _changed(path: Location, before: str) -> OSError:
+    if isinstance(path, Path) and path.is_dir() and _kinds.of(path) == Kind.ICECHUNK:
+        remedy = f"pass {option('--revision', before)}"
+        return SourceError(f"{str(path)!r} got a commit while it was read; {remedy}")
+    return SourceError(f"{str(path)!r} changed while it was read; import it again once it is whole")
 
 
 def _reader_of(kind: Kind) -> Any:

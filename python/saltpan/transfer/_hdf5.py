@@ -16,6 +16,7 @@ from saltpan.transfer._libnetcdf import _C
 Id = ctypes.c_int64
 _DEFAULT, _READ_ONLY, _VIRTUAL = Id(0), 0, 3
 _ALL, _SET, _AND, _STRING, _ENDS_AT_NUL = 3, 0, 2, 3, 0
+_NULL = 2
 _SCANNED_BYTES = 4 << 20
 _MOST_AXES, _LONGEST_PATH = 32, 4096
 _Lengths = ctypes.c_uint64 * _MOST_AXES
@@ -40,6 +41,7 @@ class File(contextlib.ExitStack):
 
     def __init__(self, path: Path) -> None:
         super().__init__()
+        _C.nc_initialize()  # It stops HDF5 from printing each failure.
         self._id = self._open("H5Fopen", "H5Fclose", os.fsencode(path), _READ_ONLY, _DEFAULT)
         self.is_open = self._id.value >= 0
 
@@ -58,6 +60,19 @@ class File(contextlib.ExitStack):
 
         _C.H5Giterate(self._id, os.fsencode(f"/{group}"), None, _Visitor(note), None)
         return names
+
+    def is_group(self, name: str) -> bool:
+        """Whether a path leads to a group."""
+        return bool(_C.H5Gget_info_by_name(self._id, os.fsencode(name), _Lengths(), _DEFAULT) >= 0)
+
+    def may_be_scale(self, name: str) -> bool:
+        """Whether what a path leads to has the attribute that marks a dimension scale."""
+        return bool(_C.H5Aexists_by_name(self._id, os.fsencode(name), b"CLASS", _DEFAULT) > 0)
+
+    def is_null(self, dataset: Id) -> bool:
+        """Whether it has no element, not even a scalar's."""
+        space = self._open("H5Dget_space", "H5Sclose", dataset)
+        return bool(_C.H5Sget_simple_extent_type(space) == _NULL)
 
     def is_text(self, dataset: Id) -> bool:
         """Whether its elements are strings."""

@@ -371,7 +371,9 @@ class Join:
     def _reading(self, task: Task, targets: Dataset) -> Iterator[list[Variable]]:
         """What each of a task's writes is to hold, in the coding that it has in `targets`."""
         variables = {each.path: each for each in targets.variables}
-        with OpenFiles(self.reader, dict(enumerate(map(located, task.files), task.first))) as files:
+        sources = dict(enumerate((located(path) for path, _ in task.files), task.first))
+        known = dict(enumerate((fingerprint for _, fingerprint in task.files), task.first))
+        with OpenFiles(self.reader, sources, known) as files:
             parts = []
             for path, box, number in task.writes:
                 target, (joined, pieces) = variables[path], task.mosaics[number]

@@ -91,7 +91,8 @@ def order_flag(first: Summary, dim: str, rules: Rules) -> str:
     """The options that join files in their order, for a message."""
     is_appended = first.is_stored and dim in first.sizes and dim == rules.along[0]
     needs_start = is_appended and rules.start is None
-    return rules.by_flag(dim, f"{ORDER} --start {first.sizes[dim]}" if needs_start else ORDER)
+    flag = rules.by_flag(dim, ORDER)
+    return f"{flag.removesuffix('`')} --start {first.sizes[dim]}`" if needs_start else flag
 
 
 def repeat_error(axis: Axis, rules: Rules, step: str, one: Summary, other: Summary) -> ValueError:

@@ -48,6 +48,11 @@ def is_hdf5(path: Path) -> bool:
     return _head(path).startswith(b"\x89HDF")
 
 
+def is_classic(path: Path) -> bool:
+    """Whether it is in one of the formats of netCDF-3."""
+    return _head(path).startswith(b"CDF")
+
+
 def is_source(path: Path) -> bool:
     """Whether it looks like something that can be imported."""
     if path.is_dir():

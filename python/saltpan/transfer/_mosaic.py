@@ -54,7 +54,11 @@ class _Source:
 class OpenFiles:
     """Sources by their numbers, for any thread. As many as memory allows stay open."""
 
-    def __init__(self, reader: Reader, sources: Mapping[int, Location | Dataset]) -> None:
+    def __init__(
+        self, reader: Reader, sources: Mapping[int, Location | Dataset], known: Mapping[int, str]
+    ) -> None:
+        """`known` has the fingerprint that each file had when the import first looked at it."""
+        self._known = known
         self._reader, self._sources, self._spare_bytes = reader, sources, open_files_bytes()
         self._most = resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4
         if any(isinstance(each, S3Path) for each in sources.values()):
@@ -80,7 +84,8 @@ class OpenFiles:
                         source = _Source("the stored dataset", given)
                     else:
                         stack = self._stack if is_kept else briefly
-                        source = _Source(given, stack.enter_context(self._reader.open(given)))
+                        opening = self._reader.open(given, self._known[number])
+                        source = _Source(given, stack.enter_context(opening))
                     if is_kept:
                         self._kept[number] = source
                         self._spare_bytes -= source.memory_bytes

@@ -23,6 +23,7 @@ from saltpan.transfer import (
     _kinds,
     _libnetcdf,
     _plain_hdf5,
+    _scales,
     _sharing,
     _virtual,
 )
@@ -121,8 +122,21 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     """The dataset in a file."""
     with contextlib.ExitStack() as stack:
         with _LIBRARY:
-            dataset = _describe(path, drop, stack)
+            try:
+                dataset = _describe(path, drop, stack)
+            except _scales.IrregularError:
+                stack.close()
+                dataset = _describe_irregular(path, drop, stack)
         yield dataset
+
+
+def _describe_irregular(path: Path, drop: Collection[str], stack: contextlib.ExitStack) -> Dataset:
+    from saltpan.transfer import _irregular_hdf5  # h5py takes memory once it is imported.
+
+    dataset = _irregular_hdf5.describe(path, drop, stack, _LIBRARY)
+    virtual = _virtual.stored_elsewhere(path, [each.path for each in dataset.variables])
+    stack.enter_context(_with_their_sources(path, virtual))
+    return dataset
 
 
 def _close(file: Any) -> None:
@@ -166,6 +180,7 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
     problems = dict.fromkeys(unreadable, "has a type that netCDF4 cannot read")
     problems |= {name: why for name, each in found.items() if (why := _problem(each))}
     if file.disk_format == "HDF5":
+        _scales.check_shapes(path, {at: it for at, it in found.items() if at not in problems})
         foreign = _foreign_types.problems(path, groups)
         problems |= {
             at: why for at, why in foreign if at.rpartition("/")[2] not in unreadable or at in found
@@ -219,8 +234,15 @@ def _readable_attrs(variable: Any) -> dict[str, Any]:
 
 def _open(path: Path) -> Any:
     """By its path and never from memory, since HDF5 looks beside it for the files that it names."""
+    if not _kinds.is_classic(path):
+        _scales.check_before_opening(path)
+    file = netCDF4.Dataset.__new__(netCDF4.Dataset)
     try:
-        return netCDF4.Dataset(path)
+        netCDF4.Dataset.__init__(file, path)
+        return file
+    except AttributeError as error:  # It finds no dimension for an axis, and leaves the file open.
+        file.close()
+        raise _scales.IrregularError from error
     except OSError as error:
         if why := _kinds.what_else(path):
             raise OSError(f"cannot open {str(path)!r} as netCDF: it {why}") from None

@@ -50,7 +50,8 @@ def check(
         chosen = [it for it in comparisons if _stage(arrangement, it) == stage]
         batches = [*_batches(chosen)]
         needed = [{n: inputs[n] for it in batch for n in _sources(it)} for batch in batches]
-        found = chain.from_iterable(mapper(partial(_compare_all, reader), needed, batches))
+        known = [{n: arrangement.sources[n].fingerprint for n in each} for each in needed]
+        found = chain.from_iterable(mapper(partial(_compare_all, reader), needed, known, batches))
         for each, (likeness, detail) in zip(chosen, found, strict=False):
             if likeness == Likeness.DIFFERENT:
                 raise _refusal(arrangement, each, detail)
@@ -137,10 +138,31 @@ def _is_settled(arrangement: Arrangement, comparison: _Comparison) -> bool:
     if rounded := _rounded(arrangement, comparison):
         return path in rounded
     if _is_one_series(arrangement, comparison):
-        return (
-            path in rules.lossy if _labelled_dim(arrangement, comparison) else bool(rules.overlap)
-        )
+        if _labelled_dim(arrangement, comparison):
+            return path in rules.lossy
+        return bool(rules.overlap) and not _restarted_dim(arrangement, comparison)
     return path in rules.lossy
+
+
+def _restarted_dim(arrangement: Arrangement, comparison: _Comparison) -> str | None:
+    """The dimension along which one file takes the place of all of another, by a key with no date.
+
+    Such a key may start again in each file. If it does not, the unused file can be left out.
+    """
+    pair, dim = _sources(comparison), arrangement.lead
+    if dim is None or dim not in comparison.joined or arrangement.sources[pair[0]].is_stored:
+        return None
+    axis, unused = arrangement.axes[dim], comparison.unused
+    labels = [arrangement.sources[n].labels.get(dim, {}).get(axis.key or "") for n in pair]
+    if not (axis.has_steps and all(it and not it.has_dates for it in labels)):
+        return None
+    run = unused.runs[comparison.joined.index(dim)]
+    # A restart repeats some files of one step among others that move on.
+    compared = pair if run.stop - run.start > 1 else range(len(axis.runs))
+    starts = {runs[0].start for n in compared if (runs := axis.runs[n])}
+    others = (it.runs for it in arrangement.axes.values() if it is not axis)
+    is_alike = len(starts) == 1 and all(runs[pair[0]] == runs[pair[1]] for runs in others)
+    return dim if is_alike and (run,) == axis.runs[unused.source] else None
 
 
 def _is_one_series(arrangement: Arrangement, comparison: _Comparison) -> bool:
@@ -189,11 +211,14 @@ def _batches(comparisons: Sequence[_Comparison]) -> Iterator[list[_Comparison]]:
 
 
 def _compare_all(
-    reader: Reader, inputs: Mapping[int, Location | Dataset], comparisons: Sequence[_Comparison]
+    reader: Reader,
+    inputs: Mapping[int, Location | Dataset],
+    known: Mapping[int, str],
+    comparisons: Sequence[_Comparison],
 ) -> list[tuple[Likeness, str]]:
     """Stops after the first that differs."""
     found = []
-    with OpenFiles(reader, inputs) as files:
+    with OpenFiles(reader, inputs, known) as files:
         for each in comparisons:
             found.append(_compare(files, each))
             if found[-1][0] == Likeness.DIFFERENT:
@@ -234,8 +259,15 @@ def _refusal(arrangement: Arrangement, comparison: _Comparison, detail: str) -> 
                 f"{later.source} repeats {place} of {earlier.source}, but its {path!r} differs "
                 f"({detail}); if they are different steps, pass {by}; if it only says when they "
                 f"were written, or is a result, pass {option('--drop', path)}, or "
-                f"{option('--lossy', path)} to keep "
-                "one"
+                f"{option('--lossy', path)} to keep one"
+            )
+        if rules.overlap and (dim := _restarted_dim(arrangement, comparison)):
+            unused = arrangement.sources[comparison.unused.source].source
+            return ValueError(
+                f"{later.source} and {earlier.source} both start at {place}, which is no date, and "
+                f"their {path!r} differs ({detail}), so `--overlap` would drop all of {unused}; if "
+                f"they are different steps, pass {order_flag(earlier, dim, rules)}, and if that "
+                "run was repeated, leave its file out"
             )
         return ValueError(
             f"{later.source} and {earlier.source} both give {path!r} from {place} on, and differ "

@@ -66,7 +66,7 @@ def plan(
         if isinstance(given := inputs[number], Dataset):
             models[number] = given
         else:
-            with reader.open(given) as models[number]:
+            with reader.open(given, arrangement.sources[number].fingerprint) as models[number]:
                 pass  # Only its description is needed.
     layout = _layout.joined_layout(arrangement, models, paths)
     append = Append(arrangement, models[0], layout) if arrangement.stored else None

@@ -49,7 +49,8 @@ class Task:
 
     first: int
     """The number of its first file. Here files are numbered in the order of their places."""
-    files: list[str]
+    files: list[tuple[str, str]]
+    """The path and the fingerprint of each."""
     mosaics: list[tuple[Sequence[str], list[Piece]]] = field(default_factory=list)
     """Joined dimensions, and the pieces along them."""
     writes: list[Write] = field(default_factory=list)
@@ -69,7 +70,7 @@ class Task:
         first, files, mosaics, writes, in_place = json.loads(text)
         return cls(
             first,
-            files,
+            [(path, fingerprint) for path, fingerprint in files],
             [
                 (dims, [Piece(n, tuple(Run(*run) for run in runs)) for n, runs in pieces])
                 for dims, pieces in mosaics
@@ -110,7 +111,8 @@ def cut(arrangement: Arrangement, layout: Dataset, in_place: Collection[str] = (
     groups, numbers = np.full(len(arrangement.sources), -1, np.int32), dict[int, int]()
     for files in _neighbours(places, sizes, task_bytes):
         groups[files] = len(tasks)
-        tasks.append(Task(len(numbers), [arrangement.sources[each].source for each in files]))
+        sources = (arrangement.sources[each] for each in files)
+        tasks.append(Task(len(numbers), [(it.source, it.fingerprint) for it in sources]))
         numbers.update((each, at) for at, each in enumerate(files, len(numbers)))
     for task in tasks:
         task.in_place = sorted(in_place)

@@ -6,19 +6,21 @@ import json
 import os
 import re
 import struct
-import warnings
 from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import zarr
+from zarr.core.sync import sync
+from zarr.storage import LocalStore, StorePath
 
 from saltpan._advice import option
 from saltpan._dataset import Dataset, GroupMetadata, Variable
 from saltpan._encoding import encode_element
-from saltpan._s3 import Location
+from saltpan._s3 import Location, S3Error
 from saltpan.transfer import _kinds
+from saltpan.transfer._checked_zarr import CheckedStore, checked
 from saltpan.transfer._chunked import Chunked
 from saltpan.transfer._coding import same
 from saltpan.transfer._copying import fixed_width
@@ -43,7 +45,8 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
     # By its path, a chunk would read as unwritten while a folder above the store is moved away.
     descriptor = os.open(path, os.O_PATH)
     try:
-        with reading_store(Path(f"/proc/self/fd/{descriptor}"), path, path, drop) as dataset:
+        store = LocalStore(f"/proc/self/fd/{descriptor}", read_only=True)
+        with reading_store(store, path, path, drop) as dataset:
             yield dataset
     finally:
         os.close(descriptor)
@@ -51,26 +54,54 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
 
 @contextlib.contextmanager
 def reading_store(
-    store: Any, path: Location, files: Any, drop: Collection[str]
+    store: Any, path: Location, files: Any, drop: Collection[str], inside: str = ""
 ) -> Iterator[Dataset]:
-    """The dataset in what Zarr can open. `files` is its folder, of whatever kind, if any."""
+    """The dataset `inside` one of Zarr's stores. `files` is its folder, of any kind, if any."""
     with zarr.config.set(_FRUGAL):
-        yield _describe(path, store, files, drop)
+        held = StorePath(CheckedStore(store, None if inside else files), inside)
+        yield _describe(path, held, files, drop)
 
 
-def _describe(path: Location, held: Any, files: Any, drop: Collection[str]) -> Dataset:
+def _open(path: Location, held: Any, files: Any) -> Any:
     try:
-        with warnings.catch_warnings():
-            # Stray files, such as a README, are no part of the dataset.
-            warnings.filterwarnings("ignore", message="Object at")
-            root: Any = zarr.open(held, mode="r", use_consolidated=False)
-            is_group = isinstance(root, zarr.Group)
-            members = sorted(root.members(max_depth=None)) if is_group else []
+        return zarr.open(held, mode="r", use_consolidated=False)
     except Exception as error:  # Broken metadata raises all sorts.
         why = str(error).replace(str(held), str(path))
         if isinstance(files, Path) and (other := _kinds.what_else(files)):
             why = f"it {other}"
         raise OSError(f"cannot open {str(path)!r} as a Zarr store: {why}") from None
+
+
+def _members(path: Location, group: Any, at: str, drop: Collection[str]) -> Iterator[Any]:
+    """All that is under a group, each with its path. What cannot be parsed may be dropped."""
+
+    async def listed() -> list[str]:
+        return [name async for name in group.store.list_dir(group.path)]
+
+    for name in (it for it in sync(listed()) if it not in ZARR_METADATA):
+        inner = f"{at}/{name}".lstrip("/")
+        try:
+            member = group.get(name)  # Stray files, such as a README, are no part of the dataset.
+        except S3Error:
+            raise
+        except Exception as error:
+            if inner in drop:
+                continue
+            raise OSError(
+                f"cannot open {inner!r} of the Zarr store {str(path)!r}: {error}; mend it, or pass "
+                f"{option('--drop', inner)}"
+            ) from None
+        if isinstance(member, zarr.Group):
+            yield inner, member
+            yield from _members(path, member, inner, drop)
+        elif member is not None:
+            yield inner, member
+
+
+def _describe(path: Location, held: Any, files: Any, drop: Collection[str]) -> Dataset:
+    root = _open(path, held, files)
+    is_group = isinstance(root, zarr.Group)
+    members = sorted(_members(path, root, "", drop)) if is_group else []
     if isinstance(files, Path):
         _check_links(files, [at for at, node in members if isinstance(node, zarr.Array)], drop)
     if is_group and files is not None:
@@ -175,6 +206,7 @@ def _typed(attrs: dict[str, Any], types: dict[str, str]) -> dict[str, Any]:
 
 
 def _variable(path: str, array: Any, attrs: dict[str, Any]) -> Variable:
+    array = checked(array)
     zarr_format = array.metadata.zarr_format
     dtype = fixed_width(array, array.shape) if array.dtype.kind in "OT" else array.dtype
     attrs.pop(_DIMENSIONS_KEY, None)

@@ -6,7 +6,7 @@ from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import Any
 
-from zarr.storage import StorePath, ZipStore
+from zarr.storage import ZipStore
 
 from saltpan._dataset import Dataset
 from saltpan.transfer import _zarr
@@ -32,7 +32,7 @@ def reading(path: Path, drop: Collection[str]) -> Iterator[Dataset]:
         stack.callback(store.close)
         # A store that is one array gives the variable its name.
         shown = path / root.at if root.at else path.with_name(path.name.removesuffix(".zip"))
-        yield stack.enter_context(_zarr.reading_store(StorePath(store, root.at), shown, root, drop))
+        yield stack.enter_context(_zarr.reading_store(store, shown, root, drop, root.at))
 
 
 def _root(folder: Any, path: Path) -> Any:

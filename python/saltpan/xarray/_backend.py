@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping
 from functools import partial
 from typing import Any
 
+import numpy as np
 import xarray as xr
 from xarray.backends import AbstractDataStore, BackendEntrypoint
 from xarray.backends.store import StoreBackendEntrypoint
@@ -210,12 +211,32 @@ def _as_given(name: Any) -> Any:
 def _decode(
     variables: Mapping[str, xr.Variable], group: _dataset.GroupMetadata, **options: Any
 ) -> xr.Dataset:
+    narrow = {name: _widen_packing(it) for name, it in variables.items()}
     decoded = StoreBackendEntrypoint().open_dataset(_Group(variables, group), **options)
+    for name in narrow.keys() & decoded.variables.keys():
+        variable = decoded.variables[name]
+        for key, stored in narrow[name].items():
+            (variable.attrs if key in variable.attrs else variable.encoding)[key] = stored
     # It would refer to the store, and so keep the version for copies that no longer read from it.
     decoded.set_close(None)
     for variable in (each for each in decoded.variables.values() if not each._in_memory):
         variable._data = Bounded.over(variable._data)  # type: ignore[assignment]
     return decoded
+
+
+def _widen_packing(raw: xr.Variable) -> dict[str, Any]:
+    """Where xarray would overflow or round in the type of a scale, give it a plain number.
+
+    That is so for an integer scale, and for times in 32-bit integers. Returns what it replaced.
+    """
+    packing = {key: raw.attrs[key] for key in _cf.PACKING if key in raw.attrs}
+    kinds = {np.asarray(it).dtype.kind if np.size(it) == 1 else "" for it in packing.values()}
+    is_time = " since " in str(raw.attrs.get("units")) and raw.dtype.str[1:] in ("i4", "u4")
+    overflows = raw.dtype.kind in "iu" and kinds <= {*"iu"}
+    if not (overflows or (is_time and len(packing) == 2 and kinds == {"f"})):
+        return {}
+    raw.attrs = raw.attrs | {key: np.asarray(it).item() for key, it in packing.items()}
+    return packing
 
 
 def _adapt_to_dask(variables: Iterable[xr.Variable], snapshot: Snapshot) -> None:

@@ -189,9 +189,9 @@ impl Bucket {
 
     async fn check_unchanged(&self, file: &SourceFile) -> Result<()> {
         let url = &file.path;
-        let (Some(key), Fingerprint::ETag { .. }) =
-            (self.inside(url).and_then(|it| self.key(it)), &file.fingerprint)
-        else {
+        let has_tag =
+            matches!(&file.fingerprint, Fingerprint::ETag { etag, .. } if !etag.is_empty());
+        let Some(key) = self.inside(url).and_then(|it| self.key(it)).filter(|_| has_tag) else {
             return Err(Error::bad_value(format!(
                 "{url:?} has no ETag, or a part of it is empty, `.` or `..`; import it without \
                  `--in-place`"

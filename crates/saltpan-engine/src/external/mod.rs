@@ -15,5 +15,5 @@ pub(crate) mod store;
 mod streams;
 
 pub(crate) use dependents::{find_dependent, other_keepers};
-pub(crate) use read::{bytes_under, check_sample, read, stage};
+pub(crate) use read::{bytes_under, check_sample, read, read_runs, stage};
 pub(crate) use staging::{Purpose, StagingHandler, is_home, read_back, read_uncached};

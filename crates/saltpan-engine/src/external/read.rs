@@ -42,8 +42,36 @@ pub(crate) fn read<'a>(
     Box::pin(async move {
         let table = table_of(patience, node, location, &bytes).await?;
         let part = |chunk, bytes| staging::read(node, chunk, bytes).boxed();
-        assemble(&table, &bytes, part).await.map(Encoded::verbatim).map_err(FetchError::Source)
+        let read = assemble(&table, &bytes, windows(&table, &bytes), part).await;
+        read.map(Encoded::verbatim).map_err(FetchError::Source)
     })
+}
+
+/// As [`read`], for a caller that wants only some `runs` of the bytes. It reads no chunk that gives none of
+/// those, so a bad one does not fail its neighbours. What lies between the runs is undefined.
+pub(crate) async fn read_runs(
+    node: &Arc<Node>,
+    location: &Arc<Location>,
+    bytes: Range<u64>,
+    runs: impl Iterator<Item = Range<u64>>,
+) -> Result<Encoded, FetchError> {
+    let place =
+        |run: Range<u64>| (run.start - bytes.start) as usize..(run.end - bytes.start) as usize;
+    let mut is_wanted = vec![false; (bytes.end - bytes.start) as usize];
+    runs.for_each(|run| is_wanted[place(run)].fill(true));
+    let table = table_of(KEEP_TRYING_FOR, node, location, &bytes).await?;
+    let mut needed = windows(&table, &bytes);
+    needed.retain(|window| {
+        let mut is_needed = false;
+        table.runs(&table.chunks[window.chunk], &window.in_table, &mut |it| {
+            is_needed |= is_wanted[place(it.in_table..it.in_table + it.len)].contains(&true);
+        });
+        is_needed
+    });
+    drop(is_wanted);
+    let part = |chunk, bytes| staging::read(node, chunk, bytes).boxed();
+    let read = assemble(&table, &bytes, needed, part).await;
+    read.map(Encoded::verbatim).map_err(FetchError::Source)
 }
 
 /// Has the chunks of these `bytes` of an extent decoded and kept on flash.
@@ -106,7 +134,7 @@ pub(crate) async fn check_sample(node: &Node, table: &ChunkTable, sample: &Sampl
         }
         .boxed()
     };
-    match assemble(table, &bytes, part).await {
+    match assemble(table, &bytes, windows(table, &bytes), part).await {
         Ok(read) if read == sample.bytes => Ok(()),
         Ok(_) => {
             Err(Reason::NotInPlace.error("the node reads other values than the file's library"))
@@ -134,13 +162,14 @@ pub(super) async fn table_of(
     node.external.tables.get(location.id(), load).await
 }
 
-/// Puts the `wanted` bytes of a table together, from what `part` gives for each window.
+/// Puts the `wanted` bytes of a table together, from what `part` gives for each of their `windows`.
 async fn assemble<'a>(
     table: &ChunkTable,
     wanted: &Range<u64>,
+    windows: Vec<Window>,
     part: impl Fn(StoredChunk, Range<u64>) -> BoxFuture<'a, Result<Bytes, SourceFault>>,
 ) -> Result<Bytes, SourceFault> {
-    let (windows, len) = (windows(table, wanted), wanted.end - wanted.start);
+    let len = wanted.end - wanted.start;
     let fetch = |window: &Window| {
         let chunk = table.stored(&table.chunks[window.chunk]).expect("a fill has no window");
         part(chunk, window.in_chunk.clone())

@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
+use saltpan_proto::external::SourceFault::{Changed, Lost};
 use saltpan_proto::planted::Bug;
 use saltpan_proto::{
     BLOCK_BYTES, Error, ErrorKind, FRAME_BYTES, Grid, Result, Selection, SeriesId,
@@ -18,6 +19,7 @@ use super::pacer::Pacer;
 use super::plan::{Origin, Part, Plan};
 use super::thin_reads::{Picks, Read, Reads};
 use super::tile_parts::{BRIDGED_GAP_BYTES, Crossing, Runs, TilePart, TileWindow};
+use crate::external;
 use crate::node::Node;
 use crate::shards::{Encoded, FetchError, Location, Route, fetch, fetch_into, picking};
 
@@ -249,7 +251,14 @@ async fn add_tiles(
         {
             fetching_bytes += window.bytes.end - window.bytes.start;
             fetches.push(async move {
-                (fetch_committed(node, plan, location, window.bytes.clone(), route).await, window)
+                let bytes = window.bytes.clone();
+                let fetched = match fetch_committed(node, plan, location, bytes, route).await {
+                    Err(FetchError::Source(Changed(_) | Lost(_))) => {
+                        fetch_tile_runs(node, location, &window).await
+                    }
+                    fetched => fetched,
+                };
+                (fetched, window)
             });
         }
         let Some((fetched, window)) = fetches.next().await else { return Ok(()) };
@@ -267,6 +276,29 @@ async fn add_tiles(
             pacer.count_group(runs.count()).await;
         }
     }
+}
+
+/// A window's bad file may give only the bytes between its runs.
+fn fetch_tile_runs<'a>(
+    node: &'a Arc<Node>,
+    location: &'a Arc<Location>,
+    window: &'a TileWindow<'_>,
+) -> BoxFuture<'a, Result<Encoded, FetchError>> {
+    let runs = window.wanted.runs().flat_map(Runs::each);
+    let runs = runs.map(|(offset, packed)| offset..offset + (packed.end - packed.start));
+    external::read_runs(node, location, window.bytes.clone(), runs).boxed()
+}
+
+/// The same for a strided part.
+fn fetch_strided_runs<'a>(
+    node: &'a Arc<Node>,
+    location: &'a Arc<Location>,
+    window: &'a PartRead<'_>,
+) -> BoxFuture<'a, Result<Encoded, FetchError>> {
+    let shifted = |offset: u64| offset.wrapping_add_signed(window.part.shift);
+    let runs = window.plan.range.selection.runs_of(window.packed.clone());
+    let runs = runs.map(move |run| shifted(run.start)..shifted(run.end));
+    external::read_runs(node, location, window.bytes.clone(), runs).boxed()
 }
 
 /// The fetches for those of the `tiles` that are stored.
@@ -342,7 +374,12 @@ async fn fetch_window(
     }
     let fetched = match &window.part.origin {
         Origin::Committed(location) => {
-            fetch_committed(node, window.plan, location, window.bytes.clone(), route).await
+            match fetch_committed(node, window.plan, location, window.bytes.clone(), route).await {
+                Err(FetchError::Source(Changed(_) | Lost(_))) if window.part.strided => {
+                    fetch_strided_runs(node, location, window).await
+                }
+                fetched => fetched,
+            }
         }
         Origin::Own(extent) => extent.read(window.bytes.clone(), route).await,
         Origin::Unsaved(underlay) => underlay.fetch(window.bytes.clone()).await,

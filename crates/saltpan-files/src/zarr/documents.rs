@@ -59,8 +59,9 @@ impl<'a> Documents<'a> {
             self.by_key.insert(join(path, ".zarray"), metadata);
             self.by_key.insert(join(path, ".zattrs"), attributes);
         } else {
+            let own = array.in_format_3(NotFinite::Quoted)?;
             self.nodes.insert(path.into(), array.in_format_3(NotFinite::Bare)?);
-            self.by_key.insert(join(path, "zarr.json"), array.in_format_3(NotFinite::Quoted)?);
+            self.by_key.insert(join(path, "zarr.json"), own);
         }
         Ok(())
     }
@@ -123,7 +124,7 @@ impl Described<'_> {
         style: NotFinite,
     ) -> Result<(Fields, Option<Element>), Why> {
         let mut attributes = json::attributes(&self.spec.attrs, style).ok_or(NOT_JSON)?;
-        let Marks { fill, others } = Marks::of(&self.stored()?, of.dtype)?;
+        let Marks { fill, others } = Marks::of(&self.stored()?, of.dtype, style)?;
         attributes.shift_remove(FILL_VALUE);
         let plain = |it: &Element| it.as_attribute(of.dtype, style);
         match others.as_deref() {

@@ -4,7 +4,7 @@
 //! `missing_value`. So a mark that JSON cannot hold must be the fill value.
 
 use super::element::Element;
-use super::json::{self, Stored};
+use super::json::{self, NotFinite, Stored};
 use crate::classic::FILL_VALUE;
 use crate::dtype::Dtype;
 
@@ -19,8 +19,12 @@ pub(super) struct Marks {
 }
 
 impl Marks {
-    /// The error says why no client could mask them all.
-    pub(super) fn of(attrs: &Stored<'_>, dtype: Dtype<'_>) -> Result<Self, &'static str> {
+    /// The error says why no client could mask them all, with infinities written in this `style`.
+    pub(super) fn of(
+        attrs: &Stored<'_>,
+        dtype: Dtype<'_>,
+        style: NotFinite,
+    ) -> Result<Self, &'static str> {
         let all_in = |name| json::value(attrs, name).map_or(Vec::new(), |it| Element::all_in(&it));
         let mut fill = json::value(attrs, FILL_VALUE)
             .and_then(|it| Element::masked_by(&it, dtype, attrs.contains_key(UNSIGNED)));
@@ -47,7 +51,23 @@ impl Marks {
                 _ => others.push(mark.clone()),
             }
         }
-        let mut is_unchanged = spare.is_empty() && others.len() == given.len();
+        let is_infinite = |it: &Element| matches!(it, Element::Float(it) if it.is_infinite());
+        let has_infinity = dtype.kind == 'f' && others.iter().any(is_infinite);
+        let must_move = has_infinity && matches!(style, NotFinite::Quoted);
+        if must_move {
+            // NaN needs no mask, and a finite fill value can take the infinity's place.
+            let all = others.into_iter().chain(fill.take());
+            let (infinite, rest): (Vec<_>, Vec<_>) = all.partition(is_infinite);
+            if infinite.iter().any(|it| *it != infinite[0]) {
+                return Err(
+                    "format 3 can mask only one infinity; open the store with zarr_format=2",
+                );
+            }
+            fill = infinite.into_iter().next();
+            others = rest;
+            others.retain(|it| !it.as_number().is_some_and(f64::is_nan));
+        }
+        let mut is_unchanged = !must_move && spare.is_empty() && others.len() == given.len();
         if let Some(Element::Integer(it)) = fill
             && (dtype.kind, dtype.is_big_endian) == ('i', true)
             && swaps_sign(attrs, dtype)

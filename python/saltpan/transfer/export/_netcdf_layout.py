@@ -36,7 +36,7 @@ def lay_out(file: Any, dataset: Dataset) -> list[Any]:
     for at, group in dataset.groups.items():
         _set_attrs(_group_at(file, at), group.attrs, group.storage)
     dims = dataset.named_dims()
-    _create_dimensions(file, dataset, dims)
+    _create_dimensions(file, dataset)
     return [_create(file, each, dims[each.path]) for each in dataset.variables]
 
 
@@ -44,24 +44,8 @@ def _group_at(file: Any, path: str) -> Any:
     return file.createGroup(path) if path else file
 
 
-def _create_dimensions(file: Any, dataset: Dataset, dims: dict[str, tuple[str, ...]]) -> None:
-    lengths = {(at, n): size for at, g in dataset.groups.items() for n, size in g.dims.items()}
-    recorded, used = {dim for _, dim in lengths}, set()
-    for each in dataset.variables:  # Zarr and xarray only say whose a dimension is by this.
-        if dims[each.path] == (each.name,) and each.name not in recorded:
-            lengths[each.group, each.name] = each.shape[0]
-    for variable in sorted(dataset.variables, key=lambda each: each.path.count("/")):
-        for dim, length in zip(dims[variable.path], variable.shape, strict=True):
-            home = variable.group
-            while home and (home, dim) not in lengths:
-                home = home.rpartition("/")[0]
-            # The first variable decides, since it may have grown since it was imported.
-            is_free = (home, dim) in lengths and (home, dim) not in used
-            if not is_free and lengths.get((home, dim)) != length:
-                home = variable.group
-            lengths[home, dim] = length
-            used.add((home, dim))
-    for (at, dim), length in lengths.items():
+def _create_dimensions(file: Any, dataset: Dataset) -> None:
+    for (at, dim), length in dataset.dimensions().items():
         unlimited = dim in dataset.groups.get(at, GroupMetadata()).unlimited
         _group_at(file, at).createDimension(dim, None if unlimited else length)
 

@@ -3,6 +3,9 @@
 import ctypes
 import os
 import posixpath
+from array import array
+from bisect import bisect_left
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -116,20 +119,19 @@ class _Hdf5(_hdf5.File):
         if _C.H5Pget_chunk_opts(settings, ctypes.byref(options)) < 0 or options.value:
             raise UnfitError("the chunks at its edges are not filtered")
         shape, filters = tuple(lengths[:axes]), _filters(settings)
-        listed = self._listing(dataset, axes)
+        listed = self._listing(dataset, shape)
 
         def find(numbers: Numbers) -> Stored | None:
-            corner = tuple(number * length for number, length in zip(numbers, shape, strict=True))
-            if corner not in listed:
+            if (found := listed.find(numbers)) is None:
                 return None
-            skipped, offset, size = listed[corner]
+            skipped, offset, size = found
             used = [it for place, it in enumerate(filters) if not skipped >> place & 1]
             return Stored(file, offset, size, shape, (*reversed(used), *swapping))
 
         return Grid(shape, find)
 
-    def _listing(self, dataset: Id, axes: int) -> dict[Numbers, tuple[int, int, int]]:
-        """The filters that each chunk skipped, its offset and its size, by its corner.
+    def _listing(self, dataset: Id, chunk: Numbers) -> "_Listing":
+        """That of a dataset with chunks of this shape.
 
         HDF5 lists chunks with other code than it reads them with. So a listing counts only if its
         kind of index is known to be listed right, and a read would find each chunk as it is listed.
@@ -140,10 +142,10 @@ class _Hdf5(_hdf5.File):
                 "HDF5 lists its chunks wrongly, as it does in its newer format where the one "
                 "unlimited axis is not the first"
             )
-        listed: dict[Numbers, tuple[int, int, int]] = {}
+        listed, axes = _Listing(self.shape(dataset), chunk), len(chunk)
 
         def note(corner: Any, skipped: int, offset: int, size: int, _: object) -> int:
-            listed[tuple(corner[:axes])] = skipped, offset, size
+            listed.add(corner[:axes], skipped, offset, size)
             return 0
 
         # An exception in a callback is only printed, and a chunk that is missed would read as fill.
@@ -151,12 +153,60 @@ class _Hdf5(_hdf5.File):
         if (
             _C.H5Dchunk_iter(dataset, Id(0), _Visitor(note), None) < 0
             or _C.H5Dget_num_chunks(dataset, space, ctypes.byref(count)) < 0
-            or count.value != len(listed)
+            or count.value != listed.close()
         ):
             raise UnfitError("HDF5 cannot list its chunks")
-        if any(_size_at(dataset, corner) != size for corner, (_, _, size) in listed.items()):
+        if any(_size_at(dataset, corner) != size for corner, size in listed.sizes()):
             raise UnfitError("HDF5 lists other chunks than it reads")
         return listed
+
+
+class _Listing:
+    """A dataset's chunks, in 24 bytes each. A task may hold millions."""
+
+    def __init__(self, shape: Sequence[int], chunk: Numbers) -> None:
+        self._chunk = chunk
+        self._counts = [-(-length // each) for length, each in zip(shape, chunk, strict=True)]
+        self._places, self._offsets = array("Q"), array("Q")
+        self._skipped, self._sizes = array("I"), array("I")
+
+    def add(self, corner: Sequence[int], skipped: int, offset: int, size: int) -> None:
+        """One that is out of place, or has 4 GiB, is left out, and so fails the count."""
+        numbers, rests = zip(*map(divmod, corner, self._chunk), strict=True)
+        if size < 1 << 32 and not any(rests) and all(map(int.__lt__, numbers, self._counts)):
+            self._places.append(self._place(numbers))
+            self._offsets.append(offset)
+            self._skipped.append(skipped)
+            self._sizes.append(size)
+
+    def close(self) -> int:
+        """Once all have been added. Returns how many different ones there are."""
+        places, order = np.unique(np.asarray(self._places), return_index=True)
+        for column in (self._places, self._offsets, self._skipped, self._sizes):
+            column[:] = array(column.typecode, np.asarray(column)[order].tobytes())
+        return len(places)
+
+    def find(self, numbers: Numbers) -> tuple[int, int, int] | None:
+        """The filters that a chunk skipped, its offset and its size."""
+        at = bisect_left(self._places, place := self._place(numbers))
+        if at == len(self._places) or self._places[at] != place:
+            return None
+        return self._skipped[at], self._offsets[at], self._sizes[at]
+
+    def sizes(self) -> Iterator[tuple[Numbers, int]]:
+        """The corner and the size of each."""
+        for place, size in zip(self._places, self._sizes, strict=True):
+            corner: Numbers = ()
+            for count, length in zip(self._counts[::-1], self._chunk[::-1], strict=True):
+                place, number = divmod(place, count)
+                corner = (number * length, *corner)
+            yield corner, size
+
+    def _place(self, numbers: Sequence[int]) -> int:
+        place = 0
+        for number, count in zip(numbers, self._counts, strict=True):
+            place = place * count + number
+        return place
 
 
 def _is_listed_right(dataset: Id, space: Id) -> bool:

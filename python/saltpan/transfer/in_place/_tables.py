@@ -218,6 +218,8 @@ def _table(slab: Box, item_bytes: int, chunks: Sequence[tuple[_Spans, Stored | b
 
 
 def _named(file: File | Object) -> dict[str, Any]:
+    if isinstance(file, Object) and not file.etag.removeprefix("W/").strip('" '):
+        raise UnfitError(f"its server gives {file.path!r} no ETag, so a change would not show")
     facts, kind = file._asdict(), "Stat" if isinstance(file, File) else "ETag"
     return {"path": facts.pop("path"), "fingerprint": {kind: facts}}
 

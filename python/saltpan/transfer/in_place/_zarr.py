@@ -15,6 +15,8 @@ from numpy.typing import NDArray
 
 from saltpan._dataset import Variable
 from saltpan._s3 import Location, S3Error, S3Path
+from saltpan.transfer._checked_zarr import FRAME_CHECK
+from saltpan.transfer._copying import SourceError
 from saltpan.transfer.in_place._chunks import (
     Codec,
     File,
@@ -82,7 +84,7 @@ class _Objects:
     """Those on S3, as the store's listing has them."""
 
     def __init__(self, array: Any) -> None:
-        self._array, self._store = array, array.store
+        self._array, self._store = array, array.store.inner
 
     def of(self, numbers: Numbers) -> Object | None:
         key = posixpath.join(self._array.path, self._array.metadata.encode_chunk_key(numbers))
@@ -117,7 +119,7 @@ def _codecs(steps: Steps, dtype: np.dtype[Any]) -> tuple[Codec, ...]:
             codecs.append(("Shuffle", max(1, options.get("elementsize", 4))))
         elif name in _CODECS and options.get("location", "end") == "end":
             codecs.append(_CODECS[name])
-        else:
+        elif name != FRAME_CHECK:
             raise UnfitError(f"nodes cannot decode Zarr's codec {name!r}")
     return tuple(codecs)
 
@@ -155,6 +157,8 @@ def _sharded(
             return None
         offset, length = found[1][inner].tolist()
         is_written = (offset, length) != (_UNWRITTEN, _UNWRITTEN)
+        if is_written and not 0 < length <= found[0].size - offset:
+            raise SourceError(f"{found[0].path!r} is damaged: it lacks a chunk that its index has")
         return Stored(found[0], offset, length, shape, codecs) if is_written else None
 
     return Grid(shape, find)

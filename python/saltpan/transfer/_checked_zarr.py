@@ -1,0 +1,111 @@
+"""Holding the bytes of a Zarr store to what the format itself says of them.
+
+Zarr takes an empty or a short shard for unwritten chunks, and Blosc reads past the end of a short
+frame. Copies, and the samples of an import in place, all read through here.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, replace
+from typing import Any
+
+import zarr
+from numcodecs.abc import Codec  # type: ignore[import-untyped]
+from zarr.abc.codec import BytesBytesCodec
+from zarr.abc.store import RangeByteRequest, Store
+from zarr.codecs import ShardingCodec
+from zarr.storage import WrapperStore
+
+from saltpan.transfer import _nczarr
+from saltpan.transfer._formats import ZARR_CHUNK
+
+FRAME_CHECK = "saltpan.blosc_frame"
+"""The name of a codec that follows Blosc in a `checked` array, and changes no byte."""
+_BLOSC_HEADER_BYTES = 16
+
+
+class CheckedStore(WrapperStore[Store]):
+    """A store that is read."""
+
+    def __init__(self, store: Store, files: Any = None) -> None:
+        """`files` is the folder at the store's top, of whatever kind, if it has one."""
+        super().__init__(store)
+        self._files = files
+
+    def __str__(self) -> str:
+        return str(self._store)
+
+    @property
+    def inner(self) -> Any:
+        """The store that has the bytes."""
+        return self._store
+
+    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Any:
+        found, name = await self._store.get(key, prototype, byte_range), key.rpartition("/")[2]
+        if found is None:
+            if self._files and ZARR_CHUNK.fullmatch(name) and (self._files / key).is_dir():
+                raise OSError(f"{key!r} is a folder, and no chunk")
+        elif not len(found):
+            raise OSError(f"{key!r} is empty, or cut short")
+        elif isinstance(byte_range, RangeByteRequest):
+            if len(found) < byte_range.end - byte_range.start:
+                raise OSError(f"{key!r} is cut short")
+        elif name in (".zarray", ".zattrs"):
+            return prototype.buffer.from_bytes(_nczarr.mended(name, found.to_bytes()))
+        return found
+
+
+def checked(array: Any) -> Any:
+    """The same array, which raises for a Blosc frame that is shorter than its header says."""
+    metadata = array.metadata
+    if metadata.zarr_format == 3:
+        metadata = replace(metadata, codecs=(*_with_checks(metadata.codecs),))
+    else:
+        chain = []
+        for codec in filter(None, [*(metadata.filters or ()), metadata.compressor]):
+            chain += [codec, _Format2Check()] if codec.codec_id == "blosc" else [codec]
+        if any(isinstance(it, _Format2Check) for it in chain):
+            metadata = replace(metadata, filters=(*chain[:-1],), compressor=chain[-1])
+    return zarr.Array(zarr.AsyncArray(metadata, array.store_path))
+
+
+def _with_checks(codecs: Iterable[Any]) -> Iterator[Any]:
+    for codec in codecs:
+        if isinstance(codec, ShardingCodec):
+            yield replace(codec, codecs=(*_with_checks(codec.codecs),))
+            continue
+        yield codec
+        if codec.to_dict()["name"].removeprefix("numcodecs.") == "blosc":
+            yield _Format3Check()
+
+
+def _check_frame(frame: Any) -> None:
+    data = memoryview(frame).cast("B")
+    stated = int.from_bytes(data[12:_BLOSC_HEADER_BYTES], "little")
+    if len(data) < max(stated, _BLOSC_HEADER_BYTES):
+        raise OSError(f"a chunk in Blosc is cut short, at {len(data):,} bytes")
+
+
+class _Format2Check(Codec):  # type: ignore[misc]
+    codec_id = FRAME_CHECK
+
+    def encode(self, buf: Any) -> Any:
+        return buf
+
+    def decode(self, buf: Any, out: Any = None) -> Any:
+        _check_frame(buf)
+        return buf
+
+
+@dataclass(frozen=True)
+class _Format3Check(BytesBytesCodec):
+    is_fixed_size = True
+
+    def to_dict(self) -> dict[str, Any]:
+        return {"name": FRAME_CHECK}
+
+    def compute_encoded_size(self, input_byte_length: int, chunk_spec: Any) -> int:
+        return input_byte_length
+
+    async def _decode_single(self, chunk_data: Any, chunk_spec: Any) -> Any:
+        _check_frame(chunk_data.as_numpy_array())
+        return chunk_data
