@@ -81,6 +81,9 @@ impl<'de> Deserialize<'de> for Directory {
         let mut directory = Self::deserialize(deserializer)?;
         directory.series.set_liveness(directory.nodes.liveness());
         directory.arrays.count_copies();
+        directory.arrays.trim_changes();
+        directory.outcomes.count_answers();
+        directory.outcomes.trim_answers(directory.nodes.room_bytes);
         Ok(directory)
     }
 }
@@ -229,6 +232,8 @@ impl Directory {
             return (Err(Error::bad_value(problem)), Effects::default());
         }
         self.version = version;
+        // Before the command, whose reply needs its own answers.
+        self.outcomes.trim_answers(self.nodes.room_bytes);
         let publishes = matches!(
             command,
             Command::Commit(_)

@@ -2,6 +2,8 @@
 //!
 //! Every voter must decide alike, so this is reckoned from counts and never measured.
 
+use std::collections::VecDeque;
+
 use saltpan_proto::history::LoggedCommit;
 use saltpan_proto::{GroupInfo, Piece, Series, Source};
 
@@ -96,4 +98,12 @@ pub(crate) fn weight_with_purged<'a>(
 
 pub(crate) fn weight_of_commit(commit: &LoggedCommit) -> u64 {
     COMMIT_BYTES + weight_of_text(commit.job.as_deref().map_or(0, str::len))
+}
+
+/// Only a queue's entries are counted, so one that has shrunk must give its capacity back. That takes
+/// constant time for each entry that has left.
+pub(crate) fn trim_capacity<T>(queue: &mut VecDeque<T>) {
+    if queue.capacity() > 2 * queue.len() + 4 {
+        queue.shrink_to(queue.len() / 2 * 3);
+    }
 }

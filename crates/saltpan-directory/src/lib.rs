@@ -10,6 +10,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod ages;
+mod answers;
 mod arrays;
 mod batches;
 mod budget;

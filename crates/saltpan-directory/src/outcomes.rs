@@ -1,21 +1,23 @@
 //! What became of each transaction, kept as runs of each incarnation's sequence numbers.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use rangemap::RangeInclusiveSet;
 use roaring::RoaringTreemap;
 use saltpan_proto::{Committed, Incarnation, NodeId, Result, ShardKey, TxnId};
 use serde::{Deserialize, Serialize};
 
+use crate::answers::{Answers, MAX_WEIGHT};
+
 /// An outcome is remembered for at least this long, and at most twice as long.
 const REMEMBER_S: u64 = 48 * 3600;
-/// Repeats come within seconds, so full answers are kept only for each incarnation's latest decisions,
-const MAX_ANSWERS: usize = 2048;
-const ANSWERS_PER_CHUNK: usize = 32;
-const MAX_ANSWER_BYTES: usize = 256 << 10;
-/// and only this long after its end.
+/// Full answers are kept for this long after their incarnation's end.
 const ANSWERS_AFTER_END_S: u64 = 600;
+/// Those of all incarnations take one part in this many of the directory's room, beside it,
+const ANSWERS_ROOM_DIVISOR: u64 = 16;
+/// or this much if that is more.
+const LEAST_ANSWERS_ROOM_BYTES: u64 = 1 << 20;
 const MAX_RECENT_BATCHES: usize = 4096;
 
 /// How an attempt to publish ended, short of a refusal.
@@ -53,7 +55,7 @@ pub(crate) enum TxnState {
 }
 
 /// The transactions of one incarnation, by sequence number.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct OutcomeLog {
     decided: RangeInclusiveSet<u64>,
     /// The decided ones that did not commit. They lie scattered among the others, so this is the one
@@ -66,22 +68,31 @@ struct OutcomeLog {
     marked: RangeInclusiveSet<u64>,
     marked_s: u64,
     ended_s: Option<u64>,
-    /// In chunks, which a frozen copy shares.
-    answers: VecDeque<Arc<Vec<Answered>>>,
+    answers: Answers,
+    /// [`Answers::weight`], which release 0.4 reads from here.
     answer_bytes: usize,
 }
 
-type Answered = (u64, Result<Committed>);
-
-/// What an answer takes besides its place in the queue.
-fn weight(answer: &Result<Committed>) -> usize {
-    match answer {
-        Ok(committed) => size_of_val(&*committed.appended_at),
-        Err(error) => error.to_string().len(),
+impl PartialEq for OutcomeLog {
+    fn eq(&self, other: &Self) -> bool {
+        let Self {
+            decided,
+            refused,
+            closed,
+            forgotten,
+            marked,
+            marked_s,
+            ended_s,
+            answers: _,
+            answer_bytes: _,
+        } = self;
+        [decided, closed, forgotten, marked]
+            == [&other.decided, &other.closed, &other.forgotten, &other.marked]
+            && (refused, marked_s, ended_s) == (&other.refused, &other.marked_s, &other.ended_s)
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Outcomes {
     logs: BTreeMap<(NodeId, Incarnation), OutcomeLog>,
     /// The sum of all ticks. It runs no faster than real time.
@@ -90,11 +101,26 @@ pub(crate) struct Outcomes {
     outliving: BTreeSet<TxnId>,
     #[serde(skip)]
     pub batches: RecentBatches,
+    /// The memory of all logs' answers, and how many they have been given since this voter started.
+    #[serde(skip)]
+    answers_memory_bytes: usize,
+    #[serde(skip)]
+    answers_given: u64,
 }
+
+/// Answers are left out: no change depends on them, and a voter that has restarted may drop others.
+impl PartialEq for Outcomes {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.logs, self.clock_s, &self.outliving)
+            == (&other.logs, other.clock_s, &other.outliving)
+    }
+}
+
+impl Eq for Outcomes {}
 
 /// The answers of the latest batches. A batch always hears of its end from a repeat, and its node's
 /// other transactions may have pushed its answer out by then.
-#[derive(Clone, Debug, Default, Eq)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct RecentBatches {
     answers: VecDeque<(TxnId, Committed)>,
     /// Of the places of their appends.
@@ -108,7 +134,7 @@ impl RecentBatches {
         if self.answers.len() > MAX_RECENT_BATCHES {
             self.forget(0);
         }
-        while self.bytes > MAX_ANSWER_BYTES
+        while self.bytes > MAX_WEIGHT
             && let Some(oldest) = self.answers.iter().position(|it| !it.1.appended_at.is_empty())
         {
             self.forget(oldest);
@@ -124,19 +150,11 @@ impl RecentBatches {
     }
 }
 
-/// They are not saved, and no change depends on them.
-impl PartialEq for RecentBatches {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
-}
-
 impl Outcomes {
     pub fn start_incarnation(&mut self, node: NodeId, incarnation: Incarnation) {
-        self.logs.insert(
-            (node, incarnation),
-            OutcomeLog { marked_s: self.clock_s, ..OutcomeLog::default() },
-        );
+        let log = OutcomeLog { marked_s: self.clock_s, ..OutcomeLog::default() };
+        let replaced = self.logs.insert((node, incarnation), log);
+        self.answers_memory_bytes -= replaced.map_or(0, |it| it.answers.memory_bytes());
     }
 
     /// Refuses all of a node's undecided transactions but those that are `spared`.
@@ -172,8 +190,7 @@ impl Outcomes {
 
     /// What a transaction was told when it was decided, if that was recent.
     pub fn answer(&self, txn: TxnId) -> Option<Result<Committed>> {
-        let mut answers = self.log(txn)?.answers.iter().flat_map(|chunk| chunk.iter()).rev();
-        answers.find(|(sequence, _)| *sequence == txn.sequence).map(|(_, answer)| answer.clone())
+        self.log(txn)?.answers.get(txn.sequence)
     }
 
     /// Records the outcome of a transaction that is undecided.
@@ -187,20 +204,39 @@ impl Outcomes {
         } else {
             log.refused.insert(txn.sequence);
         }
-        log.answer_bytes += weight(&answer);
-        while (log.answers.len() > MAX_ANSWERS / ANSWERS_PER_CHUNK + 1
-            || log.answer_bytes > MAX_ANSWER_BYTES)
-            && let Some(oldest) = log.answers.pop_front()
-        {
-            log.answer_bytes -= oldest.iter().map(|(_, answer)| weight(answer)).sum::<usize>();
+        self.answers_memory_bytes -= log.answers.memory_bytes();
+        log.answers.push(txn.sequence, answer);
+        self.answers_memory_bytes += log.answers.memory_bytes();
+        self.answers_given += 1;
+        (log.answers.last_used, log.answer_bytes) = (self.answers_given, log.answers.weight());
+    }
+
+    /// For a directory that has just been decoded.
+    pub fn count_answers(&mut self) {
+        self.answers_memory_bytes = self.logs.values().map(|it| it.answers.memory_bytes()).sum();
+    }
+
+    /// Keeps the answers of the whole pool within their part of the directory's room. Half of that part
+    /// is shared equally, for nodes that were cut off as they committed. The rest goes to the latest
+    /// committers, since only they can still be sending repeats.
+    pub fn trim_answers(&mut self, room_bytes: u64) {
+        let most_bytes = (room_bytes / ANSWERS_ROOM_DIVISOR).max(LEAST_ANSWERS_ROOM_BYTES) as usize;
+        if self.answers_memory_bytes <= most_bytes {
+            return;
         }
-        // A heavy answer ends its chunk, so that it takes few others with it when it goes.
-        let is_light = |(_, answer): &Answered| weight(answer) < MAX_ANSWER_BYTES / 256;
-        match log.answers.back_mut() {
-            Some(last) if last.len() < ANSWERS_PER_CHUNK && last.last().is_some_and(is_light) => {
-                Arc::make_mut(last).push((txn.sequence, answer));
+        let has_answers = |log: &&mut OutcomeLog| log.answers.memory_bytes() > 0;
+        let mut logs = Vec::from_iter(self.logs.values_mut().filter(has_answers));
+        logs.sort_by_key(|it| (it.answers.last_used, Reverse(it.answers.memory_bytes())));
+        let assured_bytes = most_bytes / 2 / logs.len();
+        // It frees more than it must, so that it seldom has to look at every log.
+        let wanted_bytes = most_bytes / 16 * 15;
+        for log in logs {
+            while self.answers_memory_bytes > wanted_bytes
+                && log.answers.memory_bytes() > assured_bytes
+            {
+                self.answers_memory_bytes -= log.answers.drop_oldest();
             }
-            _ => log.answers.push_back(vec![(txn.sequence, answer)].into()),
+            log.answer_bytes = log.answers.weight();
         }
     }
 
@@ -252,7 +288,8 @@ impl Outcomes {
         self.logs.retain(|_, log| match log.ended_s {
             Some(ended_s) => {
                 if now_s - ended_s > ANSWERS_AFTER_END_S {
-                    (log.answers, log.answer_bytes) = (VecDeque::new(), 0);
+                    self.answers_memory_bytes -= log.answers.memory_bytes();
+                    (log.answers, log.answer_bytes) = (Answers::default(), 0);
                 }
                 now_s - ended_s <= REMEMBER_S
             }

@@ -14,6 +14,8 @@ use super::secret::Secret;
 
 pub(crate) const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 pub(crate) const HEADER_BYTES: usize = 56;
+/// Where the payload's length is in the header.
+const LENGTH_AT: usize = 32;
 const SECRET_OFFSETS: [usize; 2] = [0, PAGE_BYTES];
 /// Where a file's first authenticated frame is.
 pub(super) const FRAMES_START: usize = SECRET_OFFSETS.len() * PAGE_BYTES;
@@ -84,14 +86,28 @@ impl LogRecord {
         pool: PoolId,
         secret: Option<&Secret>,
     ) -> Result<Option<Self>, StoreError> {
-        let Some(header) = file.get(offset..offset + HEADER_BYTES) else { return Ok(None) };
-        let (fields, mut checksum) = header.split_at(HEADER_BYTES - 8);
-        let mut cursor = fields;
-        if cursor.get_u32_le() != MAGIC
-            || checksum.get_u64_le() != tag(secret, HEADER_LABEL, fields)
-        {
-            return Ok(None);
-        }
+        let rest = file.slice(offset.min(file.len())..);
+        Self::parse_first(&rest, offset, pool, secret)
+    }
+
+    /// How much of the file the frame takes that `bytes` start with, if its header is intact.
+    pub(super) fn claimed_bytes(bytes: &[u8], secret: &Secret) -> Option<usize> {
+        let length = (&intact_fields(bytes, Some(secret))?[LENGTH_AT..]).get_u64_le();
+        usize::try_from(length)
+            .ok()?
+            .checked_add(HEADER_BYTES)?
+            .checked_next_multiple_of(PAGE_BYTES)
+    }
+
+    /// [`Self::parse_with`], given only the file's `bytes` from `offset` on.
+    pub(super) fn parse_first(
+        bytes: &Bytes,
+        offset: usize,
+        pool: PoolId,
+        secret: Option<&Secret>,
+    ) -> Result<Option<Self>, StoreError> {
+        let Some(fields) = intact_fields(bytes, secret) else { return Ok(None) };
+        let mut cursor = &fields[size_of_val(&MAGIC)..];
         let (format, kind) = (cursor.get_u16_le(), cursor.get_u16_le());
         let [owner, generation, place, length, payload_tag] =
             std::array::from_fn(|_| cursor.get_u64_le());
@@ -102,11 +118,10 @@ impl LogRecord {
             (0, true, false) => return Err(StoreError::OtherPool(PoolId(owner))),
             _ => return Ok(None),
         }
-        let start = offset + HEADER_BYTES;
-        if place != offset as u64 || length > (file.len() - start) as u64 {
+        if place != offset as u64 || length > (bytes.len() - HEADER_BYTES) as u64 {
             return Ok(None);
         }
-        let payload = file.slice(start..start + length as usize);
+        let payload = bytes.slice(HEADER_BYTES..HEADER_BYTES + length as usize);
         let kinds = [
             Kind::SnapshotHead,
             Kind::SnapshotPart,
@@ -120,6 +135,14 @@ impl LogRecord {
         let kind = kind.filter(|_| tag(secret, PAYLOAD_LABEL, &payload) == payload_tag);
         Ok(kind.map(|kind| Self { kind, generation, payload }))
     }
+}
+
+/// The header that `bytes` start with, without its checksum, if that is right.
+fn intact_fields<'a>(bytes: &'a [u8], secret: Option<&Secret>) -> Option<&'a [u8]> {
+    let (fields, mut checksum) = bytes.get(..HEADER_BYTES)?.split_at(HEADER_BYTES - 8);
+    let is_intact = fields.starts_with(&MAGIC.to_le_bytes())
+        && checksum.get_u64_le() == tag(secret, HEADER_LABEL, fields);
+    is_intact.then_some(fields)
 }
 
 /// Whether a file that begins with these bytes is a log or a watermark of an earlier release.

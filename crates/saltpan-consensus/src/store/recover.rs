@@ -4,13 +4,17 @@
 //! after it may be one that was torn and never acknowledged, while a bad frame with a write after it is
 //! damage. Damage to the very last write looks torn, and the recovery poll treats it as it does an old disk.
 
-use bytes::Bytes;
+use std::cmp::Reverse;
+
 use saltpan_proto::{PoolId, schema};
 use saltpan_runtime::Disk;
 
-use super::frame::{FRAMES_START, Kind, LogRecord, PAGE_BYTES};
+use super::frame::{FRAMES_START, Kind, LogRecord};
+use super::frames::Frames;
 use super::secret::Secret;
-use super::{Contents, FILES, RaftSnapshot, SnapshotHead, StoreError, read_if_present, read_start};
+use super::{
+    Contents, FILES, PART_BYTES, RaftSnapshot, SnapshotHead, StoreError, is_present, read_start,
+};
 
 /// What the files hold.
 #[derive(Debug, Default)]
@@ -37,23 +41,27 @@ struct Scan {
     contents: Option<Contents>,
     read_to: Place,
     last_write: Place,
+    last_generation: u64,
 }
 
-/// Frames, each with its offset.
-type Frames = Vec<(usize, LogRecord)>;
+/// What the unbroken frames at a file's start have given so far.
+enum Progress {
+    Nothing,
+    /// The head of a snapshot, with the parts that are still to come, and the bytes of the others.
+    InSnapshot(SnapshotHead, Vec<u8>),
+    InWrites(Contents),
+}
 
 /// Changes nothing on the disk.
 pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, StoreError> {
     let secrets = read_secrets(disk, pool).await?;
     let mut recovered = Recovered { secret: secrets.first().cloned(), ..Recovered::default() };
     let (mut read_to, mut last_write) = (Place::default(), Place::default());
-    for (file, name) in FILES.into_iter().enumerate() {
-        let bytes = read_if_present(disk, name).await?;
+    for file in newest_first(disk, pool).await? {
         for secret in &secrets {
-            let frames = find_frames(&bytes, pool, secret)?;
-            let generations = frames.iter().map(|(_, frame)| frame.generation);
-            recovered.last_generation = generations.fold(recovered.last_generation, u64::max);
-            let scan = scan(frames);
+            let frames = Frames::of(disk.open(FILES[file]).await?, pool, secret).await?;
+            let scan = scan(frames, read_to.generation).await?;
+            recovered.last_generation = recovered.last_generation.max(scan.last_generation);
             last_write = last_write.max(scan.last_write);
             if scan.contents.is_some() && scan.read_to > read_to {
                 (recovered.contents, recovered.file, read_to) = (scan.contents, file, scan.read_to);
@@ -67,6 +75,19 @@ pub(crate) async fn recover(disk: &dyn Disk, pool: PoolId) -> Result<Recovered, 
         }
     }
     Ok(recovered)
+}
+
+/// The files that there are. The order only saves memory: an older generation need not be put together.
+async fn newest_first(disk: &dyn Disk, pool: PoolId) -> Result<Vec<usize>, StoreError> {
+    let mut files = Vec::new();
+    for (file, name) in FILES.into_iter().enumerate() {
+        if is_present(disk, name).await? {
+            let first = LogRecord::parse(&read_start(disk, name, FRAMES_START).await?, 0, pool)?;
+            files.push((Reverse(first.map(|frame| frame.generation)), file));
+        }
+    }
+    files.sort_unstable();
+    Ok(files.into_iter().map(|(_, file)| file).collect())
 }
 
 /// There is more than one only if a file was put back from an earlier log.
@@ -84,52 +105,61 @@ async fn read_secrets(disk: &dyn Disk, pool: PoolId) -> Result<Vec<Secret>, Stor
     Ok(secrets)
 }
 
-fn find_frames(file: &Bytes, pool: PoolId, secret: &Secret) -> Result<Frames, StoreError> {
-    let mut frames = Vec::new();
-    let mut offset = 0;
-    while offset < file.len() {
-        let frame = LogRecord::parse_with(file, offset, pool, Some(secret))?;
-        let size_bytes = frame.as_ref().map_or(PAGE_BYTES, LogRecord::size_bytes);
-        frames.extend(frame.map(|frame| (offset, frame)));
-        offset += size_bytes;
-    }
-    Ok(frames)
-}
-
-fn scan(frames: Frames) -> Scan {
-    let place = |offset, frame: &LogRecord| Place { generation: frame.generation, offset };
-    let writes = frames.iter().filter(|(_, frame)| frame.kind == Kind::LogWrite);
-    let last_write = writes.map(|(offset, frame)| place(*offset, frame)).max().unwrap_or_default();
-    let mut scan = Scan { last_write, ..Scan::default() };
-    let generation = frames.first().map_or(0, |(_, frame)| frame.generation);
-    let mut next_offset = FRAMES_START;
-    let mut unbroken = frames.into_iter().take_while(|(offset, frame)| {
-        let follows = *offset == next_offset && frame.generation == generation;
-        next_offset = offset + frame.size_bytes();
-        follows
-    });
-    let Some(snapshot) = read_snapshot(&mut unbroken) else { return scan };
-    let mut contents = Contents::starting_at(snapshot);
-    for (offset, frame) in unbroken {
-        let write = schema::decode(&frame.payload).ok().filter(|_| frame.kind == Kind::LogWrite);
-        if !write.is_some_and(|write| contents.replay(write)) {
-            break;
+/// It gives no contents of a generation before `least_generation`.
+async fn scan(mut frames: Frames<'_>, least_generation: u64) -> Result<Scan, StoreError> {
+    let (mut scan, mut progress) = (Scan::default(), Progress::Nothing);
+    let (mut generation, mut next_offset) = (None, Some(FRAMES_START));
+    while let Some((offset, frame)) = frames.next().await? {
+        let place = Place { generation: frame.generation, offset };
+        scan.last_generation = scan.last_generation.max(frame.generation);
+        if frame.kind == Kind::LogWrite {
+            scan.last_write = scan.last_write.max(place);
         }
-        scan.read_to = place(offset, &frame);
+        let follows = next_offset == Some(offset)
+            && frame.generation == *generation.get_or_insert(frame.generation)
+            && frame.generation >= least_generation
+            && progress.take_in(&frame);
+        next_offset = follows.then(|| offset + frame.size_bytes());
+        if follows && frame.kind == Kind::LogWrite {
+            scan.read_to = place;
+        }
     }
     // A generation counts from its first write, which holds the entries that followed its snapshot.
-    scan.contents = (scan.read_to.offset > 0).then_some(contents);
-    scan
+    if let Progress::InWrites(contents) = progress
+        && scan.read_to.offset > 0
+    {
+        scan.contents = Some(contents);
+    }
+    Ok(scan)
 }
 
-fn read_snapshot(frames: &mut impl Iterator<Item = (usize, LogRecord)>) -> Option<RaftSnapshot> {
-    let mut next = |kind| frames.next().map(|(_, frame)| frame).filter(|frame| frame.kind == kind);
-    let head: SnapshotHead = schema::decode(&next(Kind::SnapshotHead)?.payload).ok()?;
-    let parts: Option<Vec<Bytes>> =
-        (0..head.parts).map(|_| next(Kind::SnapshotPart).map(|frame| frame.payload)).collect();
-    Some(RaftSnapshot {
-        position: head.position,
-        voter_set: head.voter_set,
-        directory: parts?.concat().into(),
-    })
+impl Progress {
+    /// Returns false, and changes nothing, if the frame cannot come next.
+    fn take_in(&mut self, frame: &LogRecord) -> bool {
+        match (&mut *self, frame.kind) {
+            (Self::Nothing, Kind::SnapshotHead) => {
+                let Ok(head) = schema::decode::<SnapshotHead>(&frame.payload) else { return false };
+                let mut bytes = Vec::new();
+                // If the head asks too much, the parts will not be there.
+                let _ = bytes.try_reserve_exact(head.parts as usize * PART_BYTES);
+                *self = Self::InSnapshot(head, bytes);
+            }
+            (Self::InSnapshot(head, bytes), Kind::SnapshotPart) => {
+                bytes.extend_from_slice(&frame.payload);
+                head.parts -= 1;
+            }
+            (Self::InWrites(contents), Kind::LogWrite) => {
+                return schema::decode(&frame.payload).is_ok_and(|write| contents.replay(write));
+            }
+            _ => return false,
+        }
+        if let Self::InSnapshot(head @ SnapshotHead { parts: 0, .. }, bytes) = self {
+            *self = Self::InWrites(Contents::starting_at(RaftSnapshot {
+                position: head.position,
+                voter_set: std::mem::take(&mut head.voter_set),
+                directory: std::mem::take(bytes).into(),
+            }));
+        }
+        true
+    }
 }

@@ -411,6 +411,11 @@ impl Array {
         self.hidden.back().is_some_and(|versions| versions.end == FOR_EVER)
     }
 
+    pub(super) fn trim_changes(&mut self) {
+        self.map.trim_changes();
+        self.overlay.trim_changes();
+    }
+
     /// Starts the epoch that has the hidden changes.
     pub fn reveal_changes(&mut self, version: Version) {
         self.open_epoch(version);

@@ -6,6 +6,7 @@ use std::ops::Range;
 use saltpan_proto::Version;
 use serde::{Deserialize, Serialize};
 
+use crate::footprint::trim_capacity;
 use crate::index::spans::hull;
 
 /// A map keeps twice as many as it has entries, up to this. For more, it is quicker to fetch it anew.
@@ -31,9 +32,22 @@ impl ChangeLog {
             }
             _ => self.spans.push_back((version, bytes.clone())),
         }
-        while self.spans.len() > MAX_SPANS.min(2 * entries) {
-            self.forgotten = self.spans.pop_front().map_or(version, |(at, _)| at);
+        self.trim(entries);
+    }
+
+    /// Whether it has more than a map of so many entries may keep.
+    pub fn is_too_long(&self, entries: usize) -> bool {
+        self.spans.len() > MAX_SPANS.min(2 * entries)
+    }
+
+    /// Only the map's entries are counted in the footprint, so the log must shrink with them.
+    pub fn trim(&mut self, entries: usize) {
+        while self.is_too_long(entries)
+            && let Some((at, _)) = self.spans.pop_front()
+        {
+            self.forgotten = at;
         }
+        trim_capacity(&mut self.spans);
     }
 
     /// Notes a change at `version` that may be anywhere.

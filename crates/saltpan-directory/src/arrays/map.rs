@@ -266,6 +266,15 @@ impl VersionedMap {
         self.changes.note(version, bytes, self.live.entries());
     }
 
+    /// Whether it remembers more changes than its entries pay for.
+    pub(super) fn has_too_many_changes(&self) -> bool {
+        self.changes.is_too_long(self.live.entries())
+    }
+
+    pub(super) fn trim_changes(&mut self) {
+        self.changes.trim(self.live.entries());
+    }
+
     /// Notes that what readers see may have changed anywhere.
     pub fn note_all_changed(&mut self, version: Version) {
         self.changes.forget(version);

@@ -174,6 +174,7 @@ impl Arrays {
         self.description_bytes += array.description_bytes();
         self.copies.add(&array);
         self.by_group.add(&array);
+        array.trim_changes();
         self.write_history.take_from(&mut array);
         self.by_id.insert(array.id, Arc::new(array));
     }
@@ -194,6 +195,15 @@ impl Arrays {
         for array in self.by_id.values() {
             self.copies.add(array);
             self.by_group.add(array);
+        }
+    }
+
+    /// For a directory that has just been decoded. Release 0.4 kept the changes of maps that had shrunk.
+    pub fn trim_changes(&mut self) {
+        let is_overfull =
+            |it: &&Arc<Array>| it.map.has_too_many_changes() || it.overlay.has_too_many_changes();
+        for id in Vec::from_iter(self.by_id.values().filter(is_overfull).map(|it| it.id)) {
+            self.by_id.get_mut(&id).into_iter().for_each(|it| Arc::make_mut(it).trim_changes());
         }
     }
 
@@ -240,6 +250,7 @@ impl Arrays {
         self.copies.remove(array);
         self.by_group.remove(array);
         change(array);
+        array.trim_changes();
         self.write_history.take_from(array);
         self.copies.add(array);
         self.by_group.add(array);

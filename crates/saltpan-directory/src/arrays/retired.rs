@@ -11,6 +11,7 @@ use super::edit::Edit;
 use super::segment::{Segment, within};
 use super::tiles::TileSegment;
 use crate::budget::{RETIRE_STEPS, StepBudget};
+use crate::footprint::trim_capacity;
 use crate::footprint::{ENTRIES_PER_TILE, ENTRY_BYTES, charge_for_series};
 use crate::index::leaves::{Keyed, Leaves};
 use crate::index::spans::{earliest_start, size_class};
@@ -348,9 +349,8 @@ impl Retired {
             }
         }
         budget.try_spend(4 * self.parked.len() as u64);
-        if self.recent.capacity() > 4 * self.recent.len() {
-            self.recent.shrink_to(2 * self.recent.len());
-        }
+        trim_capacity(&mut self.recent);
+        trim_capacity(&mut self.bulks);
         no_longer_live
     }
 

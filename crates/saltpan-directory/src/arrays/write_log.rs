@@ -7,6 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use saltpan_proto::{ArrayId, Source, Tile, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::footprint::trim_capacity;
+
 /// Each takes 48 bytes.
 const MAX_SHAPES: usize = 16 << 10;
 /// So one busy array does not push the others' writes out.
@@ -60,9 +62,7 @@ impl WriteLog {
                 own.forget_oldest();
             }
             own.forgotten = own.forgotten.max(version);
-            if own.shapes.capacity() > 2 * own.shapes.len() {
-                own.shapes.shrink_to(own.shapes.len() / 2 * 3);
-            }
+            trim_capacity(&mut own.shapes);
         });
     }
 

@@ -16,6 +16,7 @@ mod leader;
 mod leases;
 mod lengths;
 mod locks;
+mod memory;
 mod model;
 mod model_check;
 mod moved_bytes;

@@ -1,11 +1,9 @@
 //! A revision happens in one entry with its commit, or refuses it.
 
-use std::alloc::{GlobalAlloc, System};
-use std::cell::Cell;
-
 use saltpan_proto::directory::*;
 use saltpan_proto::*;
 
+use crate::memory::ALLOCATED_BYTES;
 use crate::pool::*;
 
 const PIECES: u64 = 10_000;
@@ -177,30 +175,6 @@ fn a_condition_waits_for_a_batch_that_is_half_published() {
     let expected = vec![Expected { id, bytes, ..Expected::default() }];
     let revision = Revision { expected, ..replacement() };
     assert_eq!(conflict_in(&pool.catalog(1, revision.into())), Some(Conflict::Written));
-}
-
-/// Adds up what each thread allocates.
-struct Counting;
-
-#[global_allocator]
-static ALLOCATOR: Counting = Counting;
-
-thread_local! {
-    static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) };
-}
-
-// SAFETY: the system's allocator does the work.
-unsafe impl GlobalAlloc for Counting {
-    unsafe fn alloc(&self, layout: std::alloc::Layout) -> *mut u8 {
-        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get().wrapping_add(layout.size()));
-        // SAFETY: the caller's promise.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, address: *mut u8, layout: std::alloc::Layout) {
-        // SAFETY: the caller's promise.
-        unsafe { System.dealloc(address, layout) }
-    }
 }
 
 /// A node maps each large allocation anew, so a gigabyte of them takes it seconds.
