@@ -136,6 +136,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 
 ## Memory and views
 
+- [One gate on the heap, and totals behind every share](one-gate-on-the-heap.md)
 | Entry | The question |
 |---|---|
 | [view-mechanism](view-mechanism.md) | How does a flat view get and lose its blocks, without privilege? |
@@ -259,6 +260,21 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 | Bug | What happened |
 |---|---|
+| [LIM5](bug-LIM5-remembered-answers-killed-the-voters.md) | On 200 small nodes, remembered answers got every voter killed, at every start |
+| [LIM10](bug-LIM10-once-fragmented-arrays-leaked.md) | Every array that was once fragmented kept memory on each voter |
+| [MEM2](bug-MEM2-many-users-commands-killed-the-leader.md) | Sixteen users' large commands got the leader killed |
+| [DRC1](bug-DRC1-readers-of-tiles-killed-their-node.md) | Readers of a tiled field's levels got their node killed |
+| [DRC3](bug-DRC3-readers-of-a-snapshot-killed-their-node.md) | Open ranges of a snapshot each kept a copy of its map |
+| [LIM8](bug-LIM8-views-of-an-old-version-killed-the-node.md) | 190 kept views of an old version killed their node |
+| [MEM3](bug-MEM3-views-of-two-arrays-killed-the-node.md) | Kept views of two fragmented arrays, opened in turn, killed the node |
+| [DSK2](bug-DSK2-a-points-series-killed-its-node.md) | One read of a point's series got its node killed |
+| [LIM7](bug-LIM7-strided-writes-that-ended-together.md) | Strided writes that ended together killed the node |
+| [LIM6](bug-LIM6-many-users-sweeps-killed-the-node.md) | Forty users who swept an array on one node got it killed |
+| [LIM9](bug-LIM9-many-users-plans-killed-the-node.md) | Forty users who read a fragmented array got their node killed |
+| [MEM1](bug-MEM1-readers-of-one-chunk-killed-its-home.md) | 24 nodes that read one chunk in place got its home killed |
+| [TIR2](bug-TIR2-tiny-chunks-filled-the-nodes.md) | A million tiny chunks in place filled their nodes' memory |
+| [TIR12](bug-TIR12-a-hung-archive-came-back.md) | Nodes were killed when a hung folder archive came back |
+| [GRD4](bug-GRD4-long-zstd-frames-killed-nodes.md) | Zstd chunks that were longer than their metadata said got nodes killed |
 | [CL1](bug-CL1-unsent-bytes.md) | A transaction that went over its views again could never commit |
 | [CL2](bug-CL2-doomed-writers.md) | A writer that could not commit died of SIGBUS |
 | [RKD1](bug-RKD1-dead-holder-counted.md) | A commit was confirmed with a dead holder, and two later losses destroyed it |

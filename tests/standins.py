@@ -24,6 +24,7 @@ import saltpan
 MIB = 1 << 20
 COMMAND = shutil.which("saltpan", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
 NOBODY = 65534
+_GATE_REFUSED = b"short of memory; refusing a call"
 
 # Most tests that kill a program's node are about the failure, which would take a minute to come.
 # Those of restarts and jobs unset this, as do the runs of the checkers.
@@ -127,6 +128,7 @@ class StandIns:
 
     def __init__(self, dir: Path) -> None:
         self.dir = dir
+        self.may_run_out_of_memory = False
         self._ports = _ports_of(dir)
         self._pids: dict[int, int] = {}
         self._programs: list[Program] = []
@@ -277,6 +279,12 @@ class StandIns:
             for line in log.read_text(errors="replace").splitlines()[-lines:]
         )
 
+    def _check_gate(self) -> None:
+        """The gate on a node's heap is a backstop, so a refusal shows a hole in the budgets."""
+        logs = [] if self.may_run_out_of_memory else self.dir.glob("log/node-*.log")
+        short = [it.name for it in logs if it.is_file() and _GATE_REFUSED in it.read_bytes()]
+        assert not short, f"the gate on the heap refused calls: see {short}"
+
     def _stop(self) -> None:
         self.end_programs()
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -301,5 +309,6 @@ def running(nodes: int, *options: object, memory: str = "256MiB") -> Iterator[St
             stand_ins.up("--nodes", nodes, "--memory", memory, *options)
             stand_ins.mark_archives(*options)
             yield stand_ins
+            stand_ins._check_gate()
         finally:
             stand_ins._stop()

@@ -133,7 +133,12 @@ impl Folder {
     }
 
     /// Some bytes of a file that has its fingerprint both before and after they are read.
-    pub fn read(&self, file: &SourceFile, bytes: Range<u64>) -> Result<Vec<u8>, SourceFault> {
+    pub fn read(
+        &self,
+        file: &SourceFile,
+        bytes: Range<u64>,
+        is_wanted: &dyn Fn() -> bool,
+    ) -> Result<Vec<u8>, SourceFault> {
         let path = self.path_of(file);
         let unavailable = |why: &dyn fmt::Display| {
             SourceFault::Unavailable(format!("{path:?}, in archive {:?}: {why}", self.name))
@@ -144,7 +149,7 @@ impl Folder {
         let is_mounted =
             || mount_marks(&root, parent).is_ok_and(|it| it.contains(&file.archive_inode));
         let is_archived = matches!(file.fingerprint, Fingerprint::Checksum { .. });
-        read_under(&root, file, bytes).map_err(|why| match why {
+        read_under(&root, file, bytes, is_wanted).map_err(|why| match why {
             Refusal::Changed if is_archived => SourceFault::altered(&path),
             Refusal::System(Errno::NOENT) if is_archived && is_mounted() => SourceFault::Lost(
                 format!("{path:?}, which the pool archived, is gone; restore it from a backup of the archive"),
@@ -163,17 +168,39 @@ impl Folder {
     }
 }
 
-fn read_under(root: &OwnedFd, file: &SourceFile, bytes: Range<u64>) -> Result<Vec<u8>, Refusal> {
+fn read_under(
+    root: &OwnedFd,
+    file: &SourceFile,
+    bytes: Range<u64>,
+    is_wanted: &dyn Fn() -> bool,
+) -> Result<Vec<u8>, Refusal> {
     let (parent, name) = file.path.rsplit_once('/').unwrap_or(("", &file.path));
     let opened = open_file(&descend(root, parent, None)?, name, file, None)?;
-    let mut stored = vec![0; (bytes.end - bytes.start) as usize];
     // The page cache would count against the node's memory, and the decoded chunk is what is kept.
     let _ = rustix::fs::fadvise(&opened, 0, None, Advice::Random);
-    let read = opened.read_exact_at(&mut stored, bytes.start);
-    let len = (stored.len() as u64).try_into().ok();
+    let read = read_while_wanted(&opened, &bytes, is_wanted);
+    let len = (bytes.end - bytes.start).try_into().ok();
     let _ = rustix::fs::fadvise(&opened, bytes.start, len, Advice::DontNeed);
     check_unchanged(&stat(&opened, "")?, file)?;
-    read.map_err(|error| Refusal::System(Errno::from_io_error(&error).unwrap_or(Errno::IO)))?;
+    read.map_err(|error| Refusal::System(Errno::from_io_error(&error).unwrap_or(Errno::IO)))
+}
+
+/// Reads in steps that double. So the threads whose callers have left during a hang fill next to no
+/// memory when the file system comes back.
+fn read_while_wanted(
+    file: &impl FileExt,
+    bytes: &Range<u64>,
+    is_wanted: &dyn Fn() -> bool,
+) -> std::io::Result<Vec<u8>> {
+    const FIRST_STEP_BYTES: usize = 512 << 10;
+    let (len, mut stored) = ((bytes.end - bytes.start) as usize, Vec::new());
+    while stored.len() < len {
+        is_wanted().then_some(()).ok_or(Errno::CANCELED)?;
+        let done = stored.len();
+        stored.reserve_exact(len - done);
+        stored.resize(len.min(FIRST_STEP_BYTES.max(2 * done)), 0);
+        file.read_exact_at(&mut stored[done..], bytes.start + done as u64)?;
+    }
     Ok(stored)
 }
 
@@ -263,4 +290,36 @@ fn check_unchanged(now: &Statx, file: &SourceFile) -> Result<(), Refusal> {
 fn stat(at: impl AsFd, name: &str) -> Result<Statx, Errno> {
     let flags = AtFlags::EMPTY_PATH | AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_FORCE_SYNC;
     rustix::fs::statx(at, name, flags, StatxFlags::BASIC_STATS)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Each byte is its offset's lowest.
+    #[derive(Default)]
+    struct Counting(Cell<usize>);
+
+    impl FileExt for Counting {
+        fn read_at(&self, out: &mut [u8], offset: u64) -> std::io::Result<usize> {
+            out.iter_mut().zip(offset..).for_each(|(byte, at)| *byte = at as u8);
+            self.0.set(self.0.get() + out.len());
+            Ok(out.len())
+        }
+
+        fn write_at(&self, _: &[u8], _: u64) -> std::io::Result<usize> {
+            Err(Errno::ROFS.into())
+        }
+    }
+
+    #[test]
+    fn a_read_whose_caller_has_left_during_a_hang_fills_little_of_its_chunk() {
+        let (file, bytes) = (Counting::default(), 3..(32 << 20) + 7);
+        assert!(read_while_wanted(&file, &bytes, &|| file.0.get() == 0).is_err());
+        assert!(file.0.get() <= 1 << 20);
+        let whole = read_while_wanted(&file, &bytes, &|| true).unwrap();
+        assert!(whole.into_iter().eq(bytes.map(|at| at as u8)));
+    }
 }

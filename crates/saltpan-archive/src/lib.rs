@@ -113,7 +113,11 @@ impl Archives {
         };
         let path = archive.folder.path_of(&file);
         let extra_s = (bytes.end - bytes.start) / LEAST_BYTES_PER_S;
-        let stored = archive.call(extra_s, move |folder| folder.read(&file, bytes)).await;
+        // The caller's room for these bytes ends with this future, and the thread may outlast that.
+        let waiting = Arc::new(());
+        let caller = Arc::downgrade(&waiting);
+        let read = move |folder: &Folder| folder.read(&file, bytes, &|| caller.strong_count() > 0);
+        let stored = archive.call(extra_s, read).await;
         Ok((stored.map_err(|why| SourceFault::Unavailable(format!("{path:?}: {why}")))??, path))
     }
 

@@ -1,6 +1,8 @@
 //! No bytes make a decoder panic, or give more than a chunk's size. The tests of the Python package
 //! compare what they decode with the formats' own libraries.
 
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::io::Write;
 
 use flate2::Compression;
@@ -102,5 +104,47 @@ proptest! {
         let (stored, codecs) = saltpan_archive::codecs::encode(&values, item_bytes);
         prop_assert!(stored.len() <= len + 20);
         prop_assert!(decode(stored, &codecs, len) == Ok(values));
+    }
+}
+
+/// A sound frame whose 128 blocks each repeat one byte 128 KiB times, with a window of 8 MiB.
+fn frame_of_a_larger_chunk() -> Vec<u8> {
+    let block = |is_last: bool| {
+        let [a, b, c, _] = ((128u32 << 10) << 3 | 2 | u32::from(is_last)).to_le_bytes();
+        [a, b, c, 7]
+    };
+    let header = [0x28, 0xb5, 0x2f, 0xfd, 0, 13 << 3];
+    header.into_iter().chain((0..128).flat_map(|it| block(it == 127))).collect()
+}
+
+#[test]
+fn a_zstd_frame_that_is_too_long_is_given_up_before_its_window_is_filled() {
+    assert_eq!(decode(frame_of_a_larger_chunk(), &[Codec::Zstd], 16 << 20), Ok(vec![7; 16 << 20]));
+    LARGEST_BLOCK_BYTES.set(0);
+    assert!(decode(frame_of_a_larger_chunk(), &[Codec::Zstd], 1024).is_err());
+    assert!(LARGEST_BLOCK_BYTES.get() < 1 << 20, "{}", LARGEST_BLOCK_BYTES.get());
+}
+
+/// Notes the largest block that each thread allocates.
+struct Watching;
+
+#[global_allocator]
+static ALLOCATOR: Watching = Watching;
+
+thread_local! {
+    static LARGEST_BLOCK_BYTES: Cell<usize> = const { Cell::new(0) };
+}
+
+// SAFETY: the system's allocator does the work.
+unsafe impl GlobalAlloc for Watching {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        LARGEST_BLOCK_BYTES.set(LARGEST_BLOCK_BYTES.get().max(layout.size()));
+        // SAFETY: the caller's promise.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, address: *mut u8, layout: Layout) {
+        // SAFETY: the caller's promise.
+        unsafe { System.dealloc(address, layout) }
     }
 }

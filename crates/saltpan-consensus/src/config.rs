@@ -13,4 +13,6 @@ pub struct Config {
     pub address: String,
     /// A few other nodes. Any one that is running leads to the rest.
     pub seeds: Vec<String>,
+    /// The node's memory, by which a voter sizes its queues.
+    pub memory_bytes: u64,
 }

@@ -42,6 +42,7 @@ mod renumbering;
 mod replica;
 mod resume;
 mod rivals;
+mod served;
 mod service;
 mod shared;
 mod store;

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use parking_lot::Mutex;
 use saltpan_proto::directory::{Member, Membership};
 use saltpan_proto::{NodeId, Version};
-use saltpan_runtime::{Caller, Host, Message, Network, Shares};
+use saltpan_runtime::{Host, Message, Network};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -21,13 +21,11 @@ use crate::inbox::Inbox;
 use crate::misplaced::{Misplaced, explain_caller, explain_own};
 use crate::pool_view::{Members, PoolView};
 use crate::rivals::{Ruling, Standing};
+use crate::served::Served;
 use crate::store::HUNG_AFTER;
 use crate::voter_set::VoterSet;
 use crate::wire::{Activity, Leader, LogState, Preamble};
 use crate::{Config, Position};
-
-/// The memory of the calls that one caller may have under way at a voter. More are declined.
-pub(crate) const SERVED_KIB: u64 = 32 << 10;
 
 /// A node's part in keeping the directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -99,7 +97,7 @@ pub(crate) struct Shared {
     pub replica: Mutex<ReplicaStatus>,
     /// The highest term [promised](crate::promise) while no replica ran. Locked after `replica`.
     pub promised_term: Mutex<u64>,
-    pub served: Shares<Caller>,
+    pub served: Served,
     /// Wakes the supervisor: this node may have been added to the voter set.
     pub wake_supervisor: Notify,
     /// Wakes the watermark writer: the voter set or the membership have changed, or a commit is on few voters.
@@ -131,6 +129,7 @@ impl Shared {
             claim_decided: Notify::new(),
             fences: Mutex::default(),
             misplaced: Mutex::default(),
+            served: Served::new(config.memory_bytes),
             host,
             network,
             config,
@@ -141,7 +140,6 @@ impl Shared {
             relay_route: Mutex::default(),
             replica: Mutex::default(),
             promised_term: Mutex::default(),
-            served: Shares::new(SERVED_KIB),
             wake_supervisor: Notify::new(),
             news: Notify::new(),
             saved: Mutex::default(),

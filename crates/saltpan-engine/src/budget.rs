@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Bytes taken from a [`ByteSemaphore`], until it is dropped.
@@ -35,5 +36,21 @@ impl ByteSemaphore {
     /// Takes `bytes` if they are free now.
     pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         self.free.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
+    }
+}
+
+/// The same bytes, which keep their room in a budget until the disk or the network has taken them.
+pub(crate) fn counted(bytes: Bytes, room: Option<Reservation>) -> Bytes {
+    Bytes::from_owner(Counted { bytes, _room: room })
+}
+
+struct Counted {
+    bytes: Bytes,
+    _room: Option<Reservation>,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }

@@ -15,7 +15,7 @@ use saltpan_proto::directory::{Answer, Applied, Command, Membership, NodeState, 
 use saltpan_proto::share::Payer;
 use saltpan_proto::status::Dependant;
 use saltpan_proto::{ArrayId, Error, Result, SeriesId, ShardKey, TxnId};
-use saltpan_runtime::{Counter, Host, Network, Shares};
+use saltpan_runtime::{Counter, Host, Network, PooledShares};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::budget::ByteSemaphore;
@@ -128,7 +128,9 @@ pub(crate) struct Node {
     /// Turns to read for a repair. Each is taken before any room in the outbox.
     pub rebuilding: Semaphore,
     /// What is fetched for plans that are put together from many parts.
-    pub assembling: Shares<Payer>,
+    pub assembling: PooledShares<Payer>,
+    /// The records of end calls that have many pieces.
+    pub recording: PooledShares<Payer>,
     /// For work that is skipped if there is no room: compressing blocks before they have room in the
     /// outbox, and gathering the edges of tiles.
     pub staging: ByteSemaphore,
@@ -201,7 +203,8 @@ impl Node {
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),
             fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
             rebuilding: Semaphore::new(REBUILDS_AT_ONCE),
-            assembling: Shares::new(2 * config.transfer_bytes()),
+            assembling: PooledShares::new(2 * config.transfer_bytes(), 4 * config.transfer_bytes()),
+            recording: PooledShares::new(config.memory_bytes / 16, config.memory_bytes / 8),
             thread_streams: ByteSemaphore::new(config.thread_streams()),
             serving: ByteSemaphore::new(config.transfer_bytes()),
             lookups: host.metrics().counter("lookups"),

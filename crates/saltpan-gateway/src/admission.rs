@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use saltpan_engine::Engine;
 use saltpan_proto::share::{Limit, is_within_share};
 use saltpan_proto::{Error, Result, User};
-use saltpan_runtime::Counter;
+use saltpan_runtime::{Counter, PooledShares};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +19,7 @@ use crate::plan_room::PlanRoom;
 use crate::rate_limit::RateLimiter;
 use crate::session::ending::Endings;
 use crate::threads::{ThreadShare, Threads};
+use crate::turns::Turns;
 
 const MIB: u64 = 1 << 20;
 /// How long a call waits for its user's earlier calls to make room.
@@ -43,20 +44,35 @@ pub(crate) struct Admission {
     held_bytes: Arc<Mutex<u64>>,
     /// One small entry for each user who has ever connected.
     shares: Mutex<HashMap<u32, Arc<UserShare>>>,
+    /// See the same fields of [`UserShare`].
+    lookups: Arc<PooledShares<u32>>,
+    statuses: Arc<PooledShares<u32>>,
+    loads: Arc<PooledShares<u32>>,
+    plans: Arc<PooledShares<u32>>,
 }
 
 impl Admission {
     pub fn new(engine: Engine, memory_bytes: u64) -> Self {
         let workers = tokio::runtime::Handle::current().metrics().num_workers();
         let threads = Threads::new(engine.host().clone(), workers);
-        Self { engine, memory_bytes, threads, held_bytes: Arc::default(), shares: Mutex::default() }
+        let (lookups, loads) = (memory_bytes / (128 * MIB), memory_bytes / (8 * MIB));
+        let (lookups, plan_bytes) = (lookups.clamp(2, 32), (memory_bytes / 16).max(4 * MIB));
+        Self {
+            engine,
+            memory_bytes,
+            threads,
+            held_bytes: Arc::default(),
+            shares: Mutex::default(),
+            lookups: PooledShares::new(lookups, 8 * lookups).into(),
+            statuses: PooledShares::new(2, 16).into(),
+            loads: PooledShares::new(loads.clamp(32, 1024), 3 * loads.clamp(20, 1024)).into(),
+            plans: PooledShares::new(plan_bytes, 2 * plan_bytes).into(),
+        }
     }
 
     pub fn share_of(&self, user: &User) -> Arc<UserShare> {
         let room_bytes = (self.memory_bytes / 8).clamp(16 * MIB, 1024 * MIB);
-        let permits = |each_bytes: u64, least, most| {
-            Semaphore::new((self.memory_bytes / each_bytes).clamp(least, most) as usize)
-        };
+        let heap_claims = (self.memory_bytes / (128 * MIB)).clamp(4, 32);
         let new = || {
             Arc::new(UserShare {
                 uid: user.uid,
@@ -69,11 +85,11 @@ impl Admission {
                 threads: self.threads.share_of(user.uid),
                 rate_limit: RateLimiter::new(room_bytes / 4),
                 endings: Endings::new(),
-                lookups: permits(128 * MIB, 2, 32),
-                statuses: Semaphore::new(2),
-                heap_claims: permits(128 * MIB, 4, 32),
-                loads: permits(8 * MIB, 32, 1024),
-                plans: PlanRoom::new((self.memory_bytes / 16).max(4 * MIB)),
+                lookups: Turns::new(&self.lookups, user.uid),
+                statuses: Turns::new(&self.statuses, user.uid),
+                heap_claims: Semaphore::new(heap_claims as usize),
+                loads: Turns::new(&self.loads, user.uid),
+                plans: PlanRoom::new(Turns::new(&self.plans, user.uid)),
             })
         };
         self.shares.lock().entry(user.uid).or_insert_with(new).clone()
@@ -95,13 +111,13 @@ pub(crate) struct UserShare {
     pub rate_limit: RateLimiter,
     pub endings: Endings,
     /// For calls whose answers may be large, and cannot be charged until they have come.
-    pub lookups: Semaphore,
+    pub lookups: Turns,
     /// Likewise. `status` must answer while those wait for a directory that has stopped.
-    pub statuses: Semaphore,
+    pub statuses: Turns,
     /// Claims are decided one at a time, so one user may queue only a few.
     pub heap_claims: Semaphore,
     /// For reads, which would otherwise fill the node's memory, and the queues of disks and peers.
-    pub loads: Semaphore,
+    pub loads: Turns,
     /// Taken after a turn of `loads`, never before.
     pub plans: PlanRoom,
 }

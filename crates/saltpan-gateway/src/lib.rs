@@ -31,6 +31,7 @@ mod suspects;
 mod teams;
 mod threads;
 mod tiers;
+mod turns;
 
 use std::io;
 use std::sync::Arc;

@@ -1,14 +1,15 @@
-//! Memory for the plans of one user's reads.
+//! Memory for the plans of one user's reads, out of a total for all users.
 //!
 //! The plan of a block that was written in tiny pieces is many times larger than the block. Small
 //! plans are covered by their read's turn. A read with a larger one waits for room, holding none.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use saltpan_engine::{Plan, Planning, Transaction};
 use saltpan_proto::{Error, Result};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use saltpan_runtime::PooledPermit;
+
+use crate::turns::Turns;
 
 /// A read may list so many pieces without taking room.
 const FREE_PIECES: usize = 2048;
@@ -20,18 +21,17 @@ const PIECE_BYTES: u64 = 64;
 const MOST_PIECES: usize = 1 << 20;
 
 /// Room that is held until it is dropped.
-pub(crate) type Held = Option<OwnedSemaphorePermit>;
+pub(crate) type Held = Option<PooledPermit>;
 
 pub(crate) struct PlanRoom {
-    free_pieces: Arc<Semaphore>,
+    bytes: Turns,
     /// The most that one read takes. With that, its plans may be of any size.
     most_pieces: usize,
 }
 
 impl PlanRoom {
-    pub fn new(bytes: u64) -> Self {
-        let pieces = (bytes / PIECE_BYTES) as usize;
-        Self { free_pieces: Semaphore::new(pieces).into(), most_pieces: pieces.min(MOST_PIECES) }
+    pub fn new(bytes: Turns) -> Self {
+        Self { most_pieces: MOST_PIECES.min((bytes.most() / PIECE_BYTES) as usize), bytes }
     }
 
     /// A plan, and its room. The caller holds no other room, or it could wait for itself.
@@ -67,7 +67,7 @@ impl PlanRoom {
     }
 
     async fn take(&self, pieces: usize) -> Held {
-        self.free_pieces.clone().acquire_many_owned(pieces as u32).await.ok()
+        Some(self.bytes.acquire_many(pieces as u64 * PIECE_BYTES).await)
     }
 }
 
@@ -140,7 +140,9 @@ impl ManyPlans<'_> {
         let mut plan = self.plan_if_small(txn, range, packed.clone()).await?;
         while plan.is_none() && self.may_wait {
             pieces = self.room.most_pieces.min(pieces * GROWTH);
-            let Ok(_held) = self.room.free_pieces.try_acquire_many(pieces as u32) else { break };
+            let Some(_held) = self.room.bytes.try_acquire_many(pieces as u64 * PIECE_BYTES) else {
+                break;
+            };
             plan = self.plan_within(txn, range, packed.clone(), self.room.limit(pieces)).await?;
         }
         Ok(plan)

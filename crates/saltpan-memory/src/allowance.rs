@@ -30,9 +30,11 @@ pub fn allowances_by_user(room: u32, programs: &[(u32, Want, u32)]) -> Vec<u32> 
         wants.fold(0u32, |sum, it| sum.saturating_add(it.least.max(it.flowing).max(it.most)))
     };
     let mut parts = vec![0; users.len()];
-    raise_evenly(&mut parts, &users.values().map(demand).collect::<Vec<_>>(), room);
-    // Nobody wants the rest, so each user may count on it.
-    let rest = room - total(&parts) as u32;
+    let demands = Vec::from_iter(users.values().map(demand));
+    raise_evenly(&mut parts, &demands, room);
+    // Each user may count on a rest that nobody wants. What an even share leaves over is wanted by many.
+    let wanting = parts.iter().zip(&demands).filter(|(part, demand)| part < demand).count();
+    let rest = (room - total(&parts) as u32) / wanting.max(1) as u32;
     let mut granted = vec![0; programs.len()];
     for (own, part) in users.values().zip(parts) {
         let asked: Vec<_> = own.iter().map(|&at| (programs[at].1, programs[at].2)).collect();

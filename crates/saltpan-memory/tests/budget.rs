@@ -151,3 +151,13 @@ fn all_that_is_granted_fits_beside_what_connections_take_without_asking() {
     let cost = |connections| with_idle(0).0.cache_bytes() - with_idle(connections).0.cache_bytes();
     assert_eq!([7, 10_000].map(cost), [0, 42 * MIB]);
 }
+
+#[test]
+fn users_get_no_more_than_the_room_together_but_for_their_least() {
+    for (room, users) in (40..300).step_by(7).flat_map(|room| (2..60).map(move |it| (room, it))) {
+        let want = saltpan_memory::Want { least: 4, flowing: 16, most: 64 };
+        let programs = Vec::from_iter((0..users).map(|uid| (uid, want, 4)));
+        let granted: u32 = saltpan_memory::allowances_by_user(room, &programs).iter().sum();
+        assert!(granted <= room.max(4 * users), "{users} users get {granted} of {room}");
+    }
+}

@@ -309,6 +309,7 @@ impl Config {
             node: self.id,
             address: self.address.clone(),
             seeds: self.seeds.clone(),
+            memory_bytes: self.memory.0,
         }
     }
 }

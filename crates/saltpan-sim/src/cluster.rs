@@ -251,6 +251,7 @@ impl Cluster {
             node: NodeId(number as u32),
             address: address(number),
             seeds,
+            memory_bytes: 256 << 20,
         }
     }
 

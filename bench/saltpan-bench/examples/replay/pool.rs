@@ -75,8 +75,13 @@ impl Process {
         let network = TcpNetwork::bind(net, control.clone(), control, metrics.clone())?;
         let inner = DirectDisk::open(&dir.join(node.to_string()), metrics.clone())?;
         let disk = Arc::new(Slow { inner, sync });
-        let config =
-            Config { pool: key.pool_id(), node: NodeId(node), address: address.clone(), seeds };
+        let config = Config {
+            pool: key.pool_id(),
+            node: NodeId(node),
+            address: address.clone(),
+            seeds,
+            memory_bytes: 256 << 20,
+        };
         let is_founder = config.seeds.is_empty();
         if is_founder {
             found(disk.clone(), &config).await?;

@@ -3,10 +3,10 @@
 mod blosc;
 mod shuffle;
 
-use std::io::{ErrorKind, Read};
+use std::io::Read;
 
 use flate2::bufread::{MultiGzDecoder, ZlibDecoder};
-use ruzstd::decoding::StreamingDecoder;
+use ruzstd::decoding::{BlockDecodingStrategy, FrameDecoder};
 use saltpan_proto::external::Codec;
 
 /// What is wrong with a chunk.
@@ -17,6 +17,7 @@ const BAD_CHECKSUM: Problem = "its checksum does not match";
 const CHECKSUM_BYTES: usize = 4;
 /// A stream that does not know its size may declare this window, up to level 19.
 const USUAL_ZSTD_WINDOW_BYTES: u64 = 8 << 20;
+const ZSTD_STEP_BYTES: usize = 1 << 20;
 
 /// The chunk's values, which must be just `decoded_bytes`.
 pub fn decode(
@@ -67,24 +68,29 @@ fn zlib(from: &[u8], out: &mut [u8]) -> Result<(), Problem> {
     fill(ZlibDecoder::new(from), out)
 }
 
+/// The decoder gives out nothing until its window is full, and that may be far larger than the chunk.
+/// So it is stopped by what it has decoded, and not by what it has given.
 fn zstd(mut from: &[u8], mut out: &mut [u8]) -> Result<(), Problem> {
     let most_window = USUAL_ZSTD_WINDOW_BYTES.max(out.len().next_power_of_two() as u64);
     while !from.is_empty() {
-        let frame = StreamingDecoder::new_with_max_window_size(&mut from, most_window);
-        let mut frame = frame.map_err(|_| "it is damaged, or has too large a window")?;
-        while !out.is_empty() {
-            match frame.read(out) {
-                Ok(0) => break,
-                Ok(count) => out = &mut out[count..],
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(_) => return Err(DAMAGED),
-            }
+        let mut frame = FrameDecoder::new();
+        frame.set_max_window_size(most_window);
+        frame.init(&mut from).map_err(|_| "it is damaged, or has too large a window")?;
+        // One byte more than fits shows that the frame is too long.
+        let mut undecoded = out.len() + 1;
+        while !frame.is_finished() {
+            let step = Some(undecoded.min(ZSTD_STEP_BYTES)).filter(|&it| it > 0).ok_or(DAMAGED)?;
+            let strategy = BlockDecodingStrategy::UptoBytes(step);
+            frame.decode_blocks(&mut from, strategy).map_err(|_| DAMAGED)?;
+            undecoded -= step;
+            let count = frame.read(out).map_err(|_| DAMAGED)?;
+            out = &mut out[count..];
         }
-        fill(&mut frame, &mut [])?;
-        let ended = frame.into_frame_decoder();
-        if ended
+        if frame.can_collect() > 0 {
+            return Err(DAMAGED);
+        } else if frame
             .get_checksum_from_data()
-            .is_some_and(|it| ended.get_calculated_checksum() != Some(it))
+            .is_some_and(|it| frame.get_calculated_checksum() != Some(it))
         {
             return Err(BAD_CHECKSUM);
         }

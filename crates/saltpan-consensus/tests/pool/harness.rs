@@ -113,7 +113,13 @@ impl Pool {
     pub fn config(&self, node: usize) -> Config {
         let (address, seeds) =
             (self.addresses[node].clone(), self.addresses[..self.seeds].to_vec());
-        Config { pool: PoolId(7), node: NodeId(node as u32), address, seeds }
+        Config {
+            pool: PoolId(7),
+            node: NodeId(node as u32),
+            address,
+            seeds,
+            memory_bytes: 256 << 20,
+        }
     }
 
     /// Its disks as they are now, on other machines of the same network. None of those runs yet.

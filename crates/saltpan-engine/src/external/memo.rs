@@ -62,6 +62,13 @@ impl<K: Ord + Copy, V: Clone> Memo<K, V> {
         Ok(value)
     }
 
+    /// Forgets all that has been loaded.
+    pub fn clear(&self) {
+        let State { entries, by_use, bytes, .. } = &mut *self.state.lock();
+        std::mem::take(by_use).values().for_each(|key| drop(entries.remove(key)));
+        *bytes = 0;
+    }
+
     pub fn remove(&self, key: K) {
         let State { entries, by_use, bytes, .. } = &mut *self.state.lock();
         if let Some(entry) = entries.remove(&key) {

@@ -10,20 +10,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use ring::digest::{SHA256, digest};
 use saltpan_proto::directory::NodeState;
 use saltpan_proto::external::{
-    Fingerprint, SourceFault, SourceFile, StoredChunk, most_chunk_bytes,
+    Codec, Fingerprint, SourceFault, SourceFile, StoredChunk, most_chunk_bytes,
 };
 use saltpan_proto::{BLOCK_BYTES, ExtentId, NodeId, ShardName, schema};
-use saltpan_runtime::{Handler, Lane, Message, Service};
+use saltpan_runtime::{HEAP, Handler, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::store::checksum;
-use crate::budget::Reservation;
+use crate::budget::{ByteSemaphore, Reservation, counted};
 use crate::calls::{Backoff, KEEP_TRYING_FOR, SMALL_BYTES};
 use crate::node::Node;
 use crate::shards::cache::Keep;
@@ -37,6 +38,10 @@ const FLASH_WITHIN: Duration = Duration::from_secs(6);
 const IN_MEMORY_FOR: Duration = Duration::from_secs(30);
 /// A node remembers one missed chunk for so much of its memory.
 const MEMORY_FOR_A_MISS: u64 = 32 << 10;
+/// What a decoder takes beside its input and its output,
+const DECODER_BYTES: u64 = 256 << 10;
+/// and the most of that output of which zstd usually keeps a copy.
+const ZSTD_WINDOW_BYTES: u64 = 8 << 20;
 /// How many other nodes a reader asks, before it reads the file itself.
 const MOST_HOMES: usize = 2;
 
@@ -70,7 +75,10 @@ impl Handler for StagingHandler {
     fn handle(self: Arc<Self>, message: Message) -> BoxFuture<'static, Message> {
         Box::pin(async move {
             let Ok(request) = message.decode() else { return Message::default() };
-            match serve(&self.0, &request).await {
+            let served = serve(&self.0, &request, Some(&self.0.external.serving)).map(Ok);
+            // A refusal has the asker read the file itself.
+            let served = HEAP.gated(served).await;
+            match served.unwrap_or_else(|error| Err(SourceFault::Unavailable(error.message))) {
                 Ok((is_staged, bytes)) => Message::with_body(&Reply::Ok(is_staged), bytes),
                 Err(fault) => Message::new(&Reply::Err(fault)),
             }
@@ -124,7 +132,7 @@ pub(crate) async fn read_back(node: &Arc<Node>, chunk: StoredChunk) -> Result<()
     let until = node.host.now() + KEEP_TRYING_FOR;
     while node.host.now() < until {
         if is_alone() {
-            return serve(node, &request).await.map(drop);
+            return serve(node, &request, None).await.map(drop);
         } else if let Some((other, address)) = home_of(node, name, &[own]) {
             let call =
                 node.network.call(&address, Lane::Read, Service::Staging, Message::new(&request));
@@ -167,7 +175,7 @@ async fn ask(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sourc
             _ => {}
         }
     }
-    serve(node, request).await
+    serve(node, request, None).await
 }
 
 /// By rendezvous hashing, so a node that leaves or comes moves only its own chunks.
@@ -198,7 +206,12 @@ fn piece_at(name: ExtentId, offset: u64) -> ShardName {
     ShardName { extent: ExtentId(name.0 | u128::from(offset / PIECE_BYTES)), data: 0, index: 0 }
 }
 
-async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), SourceFault> {
+/// The answer keeps room in the `budget`, for an asker whose own memory does not bound it.
+async fn serve(
+    node: &Arc<Node>,
+    request: &Request,
+    budget: Option<&ByteSemaphore>,
+) -> Result<(bool, Bytes), SourceFault> {
     let (Request { chunk, bytes, purpose }, name) = (request, name_of(&request.chunk));
     if *purpose == Purpose::Check {
         return decode(node, chunk).await.map(|_| (false, Bytes::new()));
@@ -208,6 +221,8 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
     let (piece, first) = (piece_at(name, bytes.start), bytes.start / PIECE_BYTES * PIECE_BYTES);
     let (must_check, is_loaded) =
         (*purpose == Purpose::Demand && bytes.is_empty(), AtomicBool::new(false));
+    let (len, mut room) = (bytes.end.saturating_sub(bytes.start), None);
+    let budget = budget.filter(|_| len > 0);
     let decoded = loop {
         let is_on_flash = if bytes.is_empty() { is_staged() } else { node.cache.contains(piece) };
         if is_on_flash && bytes.is_empty() {
@@ -217,11 +232,14 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
             }
             return Ok((true, Bytes::new()));
         } else if is_on_flash {
+            if let (Some(budget), None) = (budget, &room) {
+                room = Some(budget.reserve(len).await);
+            }
             let read = node.store.read(piece, bytes.start - first..bytes.end - first);
             if let Ok(Ok(read)) = timeout(FLASH_WITHIN, read).await {
                 node.cache.note_read(piece, node.host.now());
                 node.count("staged_read_bytes", read.len() as u64);
-                return Ok((true, read));
+                return Ok((true, counted(read, room)));
             }
         } else if *purpose == Purpose::Prefetch && !has_leisure_for(node, chunk) {
             return Ok((false, Bytes::new()));
@@ -237,7 +255,19 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
             }
         };
         match timeout(KEEP_TRYING_FOR, node.external.chunks.get(name, load)).await {
-            Ok(Ok(decoded)) => break decoded,
+            Ok(Ok(decoded)) => {
+                let Some(budget) = budget.filter(|_| room.is_none()) else { break decoded };
+                room = budget.try_reserve(len);
+                if room.is_some() {
+                    break decoded;
+                }
+                // It must not keep the whole chunk while it waits, since that may leave the cache.
+                drop(decoded);
+                if is_staged() {
+                    node.external.chunks.remove(name);
+                }
+                room = Some(budget.reserve(len).await);
+            }
             Ok(Err(None)) => {}
             Ok(Err(Some(fault))) => return Err(fault),
             Err(_) => {
@@ -256,7 +286,7 @@ async fn serve(node: &Arc<Node>, request: &Request) -> Result<(bool, Bytes), Sou
     }
     // A slice would keep the whole chunk in memory, outside every budget.
     let part = decoded.get(bytes.start as usize..bytes.end as usize).unwrap_or_default();
-    Ok((is_staged, Bytes::copy_from_slice(part)))
+    Ok((is_staged, counted(Bytes::copy_from_slice(part), room)))
 }
 
 /// Fails unless a chunk's file still has its fingerprint. That of an archived chunk is of all its bytes,
@@ -304,11 +334,15 @@ async fn load(
             }
             misses.insert(name, node.host.now());
         }
-        let later = node.clone();
-        node.host.spawn(async move {
-            sleep(IN_MEMORY_FOR).await;
-            later.external.chunks.remove(name);
-        });
+        // One timer for all, since chunks may be tiny and come by the million.
+        if !node.external.is_expiring_chunks.swap(true, Ordering::SeqCst) {
+            let later = node.clone();
+            node.host.spawn(async move {
+                sleep(IN_MEMORY_FOR).await;
+                later.external.is_expiring_chunks.store(false, Ordering::SeqCst);
+                later.external.chunks.clear();
+            });
+        }
     }
     Ok(decoded)
 }
@@ -328,7 +362,10 @@ pub(super) async fn decode(
     // Each step of decoding has its input and its output.
     let stored_bytes = chunk.bytes.end - chunk.bytes.start;
     let in_use_bytes = chunk.decoded_bytes + stored_bytes.max(chunk.decoded_bytes);
-    let room = node.external.decoding.reserve(in_use_bytes).await;
+    let has_window = chunk.codecs.contains(&Codec::Zstd);
+    let window_bytes = if has_window { chunk.decoded_bytes.min(ZSTD_WINDOW_BYTES) } else { 0 };
+    let decoder_bytes = if chunk.codecs.is_empty() { 0 } else { DECODER_BYTES };
+    let room = node.external.decoding.reserve(in_use_bytes + window_bytes + decoder_bytes).await;
     let decoded = archives.read(chunk).await?;
     if let Fingerprint::Checksum { xxh3, .. } = chunk.file.fingerprint
         && checksum(&decoded) != xxh3

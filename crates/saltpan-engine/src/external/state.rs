@@ -1,6 +1,7 @@
 //! What a node keeps in memory for reading external extents.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,6 +20,11 @@ pub(crate) struct External {
     pub(super) tables: Memo<ExtentId, Arc<ChunkTable>>,
     /// Decoded chunks for which the flash has no room. The next blocks of a sweep need them again.
     pub(super) chunks: Memo<ExtentId, Bytes>,
+    /// Whether a timer will empty `chunks`.
+    pub(super) is_expiring_chunks: AtomicBool,
+    /// Parts of chunks that are on their way to other nodes. It is not the budget for shards, since a
+    /// chunk that has left the caches meanwhile is read from its archive again.
+    pub(super) serving: ByteSemaphore,
     /// Chunks that are being read, decoded or written to flash.
     pub(super) decoding: ByteSemaphore,
     /// Chunks that are on their way to an archive. To read one may take room for decoding.
@@ -36,6 +42,8 @@ impl External {
             archives: OnceLock::new(),
             tables: Memo::new(memory_bytes / 32, |table| table.memory_bytes()),
             chunks: Memo::new(memory_bytes / 12, |chunk| chunk.len() as u64),
+            is_expiring_chunks: AtomicBool::new(false),
+            serving: ByteSemaphore::new(memory_bytes / 32),
             decoding: ByteSemaphore::new(memory_bytes / 8),
             encoding: ByteSemaphore::new(memory_bytes / 8),
             streams: Streams::new((memory_bytes / 4).min(1 << 30)),

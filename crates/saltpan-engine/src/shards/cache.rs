@@ -26,6 +26,9 @@ const INSERT_BELOW_PERCENT: u64 = 60;
 /// Between the two levels nothing changes, so no entry is evicted as soon as it is made.
 const EVICT_ABOVE_PERCENT: u64 = 70;
 const LEAST_STAGED_IDLE: Duration = Duration::from_secs(600);
+/// A staged piece may be tiny, and takes some hundreds of bytes of memory here and in the store's catalog.
+/// So a node keeps one for so much of its memory.
+const MEMORY_FOR_A_PIECE: u64 = 8 << 10;
 
 #[derive(Clone)]
 pub(crate) struct ShardCache {
@@ -38,6 +41,8 @@ pub(crate) struct ShardCache {
     reread_bytes: Counter,
     most_reread_bytes: u64,
     staged_bytes: Counter,
+    staged_pieces: Counter,
+    most_staged_pieces: u64,
 }
 
 struct Entry {
@@ -68,6 +73,8 @@ impl ShardCache {
             bytes: metrics.counter("shard_cache_bytes"),
             reread_bytes: metrics.counter("flash_cache_bytes"),
             staged_bytes: metrics.counter("staged_bytes"),
+            staged_pieces: Counter::default(),
+            most_staged_pieces: config.memory_bytes / MEMORY_FOR_A_PIECE,
             most_reread_bytes: config.flash_cache_bytes,
         }
     }
@@ -92,8 +99,11 @@ impl ShardCache {
 
     /// A full cache keeps what it has: on a cyclic sweep, a fixed part is the best there is.
     pub fn has_room(&self, keep: Keep, bytes: u64) -> bool {
-        let is_within_bound = matches!(keep, Keep::Beside(_) | Keep::Staged)
-            || self.reread_bytes.get() + bytes <= self.most_reread_bytes;
+        let is_within_bound = match keep {
+            Keep::Beside(_) => true,
+            Keep::WhileRead(_) => self.reread_bytes.get() + bytes <= self.most_reread_bytes,
+            Keep::Staged => self.staged_pieces.get() < self.most_staged_pieces,
+        };
         is_within_bound && !self.exceeds(INSERT_BELOW_PERCENT, bytes)
     }
 
@@ -115,6 +125,7 @@ impl ShardCache {
             entries.insert(*name, Entry { keep, bytes: shard.len() as u64, used_at: host.now() });
         }
         self.counters(keep).for_each(|counter| counter.add(bytes));
+        self.staged_pieces.add(if keep == Keep::Staged { shards.len() as u64 } else { 0 });
         let this = self.clone();
         host.spawn(async move {
             let put = async |(name, shard)| {
@@ -223,6 +234,7 @@ impl ShardCache {
     fn delete(&self, (name, entry): (ShardName, Entry)) {
         self.store.delete(self.key(name));
         self.counters(entry.keep).for_each(|counter| counter.sub(entry.bytes));
+        self.staged_pieces.sub((entry.keep == Keep::Staged).into());
     }
 
     /// Those in which an entry's bytes count.

@@ -19,7 +19,7 @@ use super::peer::{self, Failure, PART_BYTES, Reply, Request, SMALL_BYTES, ShardP
 use super::referrals::Sharing;
 use super::remake::remake;
 use super::{ShardUse, admit, check_room, picking};
-use crate::budget::Reservation;
+use crate::budget::counted;
 use crate::membership::dial_back;
 use crate::node::Node;
 use crate::status;
@@ -225,20 +225,4 @@ async fn read(node: &Node, parts: Vec<ShardPart>) -> Result<Message, Failure> {
     node.count("shards_served_bytes", bytes.len() as u64);
     let reply = Reply::Parts(reads.into_iter().map(|read| read.map(drop)).collect());
     Ok(Message::with_body(&reply, counted(bytes, room)))
-}
-
-/// The same bytes, which keep their room in a budget until the disk or the network has taken them.
-fn counted(bytes: Bytes, room: Option<Reservation>) -> Bytes {
-    Bytes::from_owner(Counted { bytes, _room: room })
-}
-
-struct Counted {
-    bytes: Bytes,
-    _room: Option<Reservation>,
-}
-
-impl AsRef<[u8]> for Counted {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
 }

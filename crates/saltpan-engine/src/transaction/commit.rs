@@ -17,7 +17,7 @@ use saltpan_proto::{
     ArrayId, Committed, Error, ErrorKind, Incarnation, Intent, MAX_COMMIT_PIECES, NodeId, Outcome,
     Reason, Result, Revision, Series, Source, TxnId, Version,
 };
-use saltpan_runtime::{Caller, Counter};
+use saltpan_runtime::{Caller, Counter, HEAP, PooledPermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::cohort::Peer;
@@ -40,6 +40,10 @@ const ABORT_WITHIN: Duration = Duration::from_secs(5);
 /// The pause before a record for which the directory had no room is sent again.
 pub(super) const CROWDED_PAUSE: Duration = Duration::from_millis(400);
 const LOOK_AT_LEASE_EVERY: Duration = Duration::from_millis(20);
+/// An end call may list so many pieces without taking room.
+const FREE_PIECES: u64 = 256;
+/// About what a piece takes, in its record and in the copies that are on their way.
+const PIECE_BYTES: u64 = 96;
 
 pub(super) async fn commit(
     txn: &Transaction,
@@ -74,7 +78,11 @@ pub(super) async fn commit(
     };
     let stop_at = deadline - LAST_WORD.min(within / 2);
     let work = txn.hasten(stop_at, protect_and_publish(txn, job, &mut held, stop_at));
-    let published = timeout_at(stop_at, work).await;
+    // If the gate drops it, the directory has the last word, as it does after a timeout.
+    let published = {
+        let work = std::pin::pin!(work);
+        timeout_at(stop_at, HEAP.gated_in_place(work)).await
+    };
     let too_slow =
         || Error::refused("it could not be saved in time; see `saltpan status`, and run it again");
     let why_late = || txn.outgoing.failure().or_else(|| txn.outgoing.lack_of_room());
@@ -142,6 +150,16 @@ enum Sent {
     Staging,
     /// All of those, and each has been answered.
     Publish,
+}
+
+impl Sent {
+    fn after(self, command: &Command, txn: TxnId) -> Self {
+        match command {
+            Command::Stage(stage) if stage.batch == txn => Self::Staging,
+            Command::Publish { .. } | Command::PublishRevised { .. } => Self::Publish,
+            _ => self,
+        }
+    }
 }
 
 /// An end call may fail or be dropped although a record has landed. The directory then lists its extents,
@@ -329,7 +347,7 @@ async fn protect_and_publish(
     stop_at: Instant,
 ) -> Result<Committed> {
     protect(txn, job, held).await?;
-    let (mut unsent, mut staged_records) = (VecDeque::new(), 0);
+    let (mut unsent, mut staged_records, mut room) = (VecDeque::new(), 0, None);
     loop {
         if job.has_lapsed() && !Bug::NoFencing.is_planted() {
             return Err(Error::refused(
@@ -337,6 +355,9 @@ async fn protect_and_publish(
             ));
         }
         if unsent.is_empty() {
+            if room.is_none() {
+                room = room_for_records(txn).await;
+            }
             hear_holders(txn, held).await?;
             unsent = commands(txn, held)?.into_iter().skip(staged_records).collect();
             // A transaction could not give its packs up once it had staged some records.
@@ -358,11 +379,7 @@ async fn protect_and_publish(
         held.low_watermark.get_or_insert_with(|| txn.node.pins.low_watermark());
         let next_low_watermark = Some(txn.node.pins.low_watermark());
         txn.outgoing.mark_proposed();
-        held.sent = match &command {
-            Command::Stage(stage) if stage.batch == txn.id => Sent::Staging,
-            Command::Publish { .. } | Command::PublishRevised { .. } => Sent::Publish,
-            _ => held.sent,
-        };
+        held.sent = held.sent.after(&command, txn.id);
         let command = match (command, txn.deferred_lock.clone()) {
             (Command::Commit(commit), Some(DeferredLock { request, rows })) => {
                 Command::LockAndCommit { request, rows, commit }
@@ -420,7 +437,7 @@ async fn protect_and_publish(
                 // The low watermark moves up, or it would hold up the collection that makes the room.
                 held.low_watermark = next_low_watermark;
                 txn.node.lease.note_unsent(txn.id, unsent.iter().map(entries_in).sum());
-                unsent.clear();
+                (unsent, room) = (VecDeque::new(), None);
                 wait_for_room(txn, answer, stop_at).await?;
             }
             Ok(Ok(other)) => return Err(unexpected(other)),
@@ -428,6 +445,16 @@ async fn protect_and_publish(
             Err(silence) => return Err(Error::refused(silence.why)),
         }
     }
+}
+
+/// Waits for the memory that its records will take. A write with steps has many pieces for each run that
+/// its transaction is charged for, and all the ranks of a job end together.
+async fn room_for_records(txn: &Transaction) -> Option<PooledPermit> {
+    let ranges = txn.ranges.iter().filter(|range| range.intent.writes());
+    let pieces = ranges.map(|it| it.write_set.most_pieces(&it.opened)).fold(0, u64::saturating_add);
+    (pieces > FREE_PIECES).then_some(())?;
+    let bytes = pieces.min(txn.node.config.transaction_pieces() as u64) * PIECE_BYTES;
+    Some(Box::pin(txn.node.recording.take(txn.outgoing.payer, bytes)).await)
 }
 
 /// About how many entries a record adds to its staging arrays.

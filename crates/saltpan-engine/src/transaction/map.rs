@@ -5,28 +5,32 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock, Weak};
 
-use parking_lot::Mutex;
 use saltpan_consensus::{Control, Freshness, Timeout};
 use saltpan_proto::directory::{Answer, MapChanges, MapPage, Query};
 use saltpan_proto::{ArrayId, Error, FRAME_BYTES, Result, SeriesId, Version};
 use saltpan_runtime::{Counter, Host};
 
 use super::locator::Locator;
+use super::map_budget::{CachedSlices, MapBudget};
 use super::map_page::Page;
-use super::map_slices::Slices;
 use super::shared_reads::SharedReads;
 use crate::calls::{COLLECTED, KEEP_TRYING_FOR, unexpected};
 use crate::shards::series_cache::SeriesCache;
 
 const MAX_ARRAYS: usize = 128;
-/// A piece takes about a hundred bytes, so this allows about 1% of memory.
-const MEMORY_BYTES_PER_PIECE: u64 = 8 << 10;
+/// A piece takes 40 bytes, so this allows one map a 32nd of the memory, and all of them twice that.
+const MEMORY_BYTES_PER_PIECE: u64 = 40 * 32;
 /// A reader that lacks one series also asks for this many that follow it in the map.
 const SERIES_AHEAD: usize = 256;
 
-/// The newest map seen of each recently used array.
+/// The newest map seen of each recently used array. The pages of these and of all other maps are
+/// under one [`MapBudget`].
 pub(crate) struct MapCache {
     arrays: BTreeMap<ArrayId, Cached>,
+    /// The maps of single versions that open ranges share, and some that have gone.
+    by_version: BTreeMap<(ArrayId, Version), Weak<ArrayMap>>,
+    /// How many of those were left when the others were last removed.
+    versions_in_use: usize,
     clock: u64,
     shared_reads: Weak<SharedReads>,
     directory: Directory,
@@ -39,7 +43,7 @@ struct Directory {
     host: Host,
     series: Arc<SeriesCache>,
     pages_fetched: Counter,
-    max_pieces: usize,
+    budget: Arc<MapBudget>,
 }
 
 struct Cached {
@@ -61,9 +65,10 @@ impl MapCache {
             host: host.clone(),
             series: series.clone(),
             pages_fetched,
-            max_pieces,
+            budget: MapBudget::new(max_pieces),
         };
-        Self { arrays: BTreeMap::new(), clock: 0, shared_reads: Weak::new(), directory }
+        let (arrays, by_version, shared_reads) = Default::default();
+        Self { arrays, by_version, versions_in_use: 0, clock: 0, shared_reads, directory }
     }
 
     pub(super) fn cached_version(&self, array: ArrayId) -> Option<Version> {
@@ -78,7 +83,9 @@ impl MapCache {
         page: Option<MapPage>,
     ) -> Arc<ArrayMap> {
         if page.as_ref().is_some_and(|page| page.is_boxed) {
-            return self.private_from(array, page);
+            let map = self.private_from(array, page);
+            map.unboxed.get_or_init(|| self.of_version(array, version));
+            return map;
         }
         self.clock += 1;
         let map = match self.arrays.get_mut(&array) {
@@ -86,7 +93,7 @@ impl MapCache {
                 cached.last_used = self.clock;
                 cached.map.clone()
             }
-            Some(cached) if cached.map.changed > version => self.private(array),
+            Some(cached) if cached.map.changed > version => self.of_version(array, version),
             _ => {
                 self.arrays.remove(&array);
                 self.make_room();
@@ -106,7 +113,7 @@ impl MapCache {
         if let Some(Cached { map, .. }) = self.arrays.get_mut(&changes.array)
             && (changes.from..changes.to).contains(&map.changed)
         {
-            map.shared.lock().advance(changes.to, &changes.spans);
+            map.shared.change(|it| it.advance(changes.to, &changes.spans));
             let (shared, directory) = (map.shared.clone(), self.directory.clone());
             *map = ArrayMap::new(changes.array, changes.to, shared, directory);
         }
@@ -116,12 +123,17 @@ impl MapCache {
     pub(super) fn private_from(&mut self, array: ArrayId, page: Option<MapPage>) -> Arc<ArrayMap> {
         let map = self.private(array);
         if page.as_ref().is_some_and(|page| page.is_boxed) {
-            let reads =
-                map.shared_reads.get_or_init(|| self.shared_reads.upgrade().unwrap_or_default());
-            self.shared_reads = Arc::downgrade(reads);
+            map.shared_reads.get_or_init(|| self.shared_reads());
         }
         page.into_iter().filter(|it| it.more_tiles.is_none()).for_each(|it| drop(map.insert(it)));
         map
+    }
+
+    /// The node's, which last for as long as somebody keeps them.
+    pub(super) fn shared_reads(&mut self) -> Arc<SharedReads> {
+        let reads = self.shared_reads.upgrade().unwrap_or_default();
+        self.shared_reads = Arc::downgrade(&reads);
+        reads
     }
 
     /// An empty map that is not shared.
@@ -129,16 +141,26 @@ impl MapCache {
         self.empty(array, Version(0))
     }
 
+    /// A map that only the readers of this very version share.
+    fn of_version(&mut self, array: ArrayId, changed: Version) -> Arc<ArrayMap> {
+        if let Some(map) = self.by_version.get(&(array, changed)).and_then(Weak::upgrade) {
+            return map;
+        }
+        if self.by_version.len() > 2 * self.versions_in_use {
+            self.by_version.retain(|_, map| map.strong_count() > 0);
+            self.versions_in_use = self.by_version.len();
+        }
+        let map = self.empty(array, changed);
+        self.by_version.insert((array, changed), Arc::downgrade(&map));
+        map
+    }
+
     fn empty(&self, array: ArrayId, changed: Version) -> Arc<ArrayMap> {
-        let slices = Slices::new(changed, self.directory.max_pieces);
-        ArrayMap::new(array, changed, Arc::new(slices.into()), self.directory.clone())
+        ArrayMap::new(array, changed, self.directory.budget.empty(changed), self.directory.clone())
     }
 
     fn make_room(&mut self) {
-        let pieces = |arrays: &BTreeMap<_, Cached>| {
-            arrays.values().map(|cached| cached.map.shared.lock().weight()).sum::<usize>()
-        };
-        while self.arrays.len() >= MAX_ARRAYS || pieces(&self.arrays) > self.directory.max_pieces {
+        if self.arrays.len() >= MAX_ARRAYS {
             let oldest =
                 self.arrays.iter().min_by_key(|(_, cached)| cached.last_used).map(|(&id, _)| id);
             self.arrays.retain(|&id, _| Some(id) != oldest);
@@ -153,9 +175,12 @@ pub(crate) struct ArrayMap {
     changed: Version,
     directory: Directory,
     /// With the other versions that this node reads.
-    shared: Arc<Mutex<Slices>>,
+    shared: Arc<CachedSlices>,
     /// The pages with bytes that a later version has changed.
-    own: Mutex<Slices>,
+    own: Arc<CachedSlices>,
+    /// Where its readers turn if it had a boxed page, and has been emptied. A page that is not boxed
+    /// may list every tile of a job, so they share those.
+    unboxed: OnceLock<Arc<Self>>,
     /// So that readers who miss the same page ask for it once. Holds how many bytes the last page
     /// that was cut short covered.
     fetching: tokio::sync::Mutex<u64>,
@@ -167,16 +192,17 @@ impl ArrayMap {
     fn new(
         array: ArrayId,
         changed: Version,
-        shared: Arc<Mutex<Slices>>,
+        shared: Arc<CachedSlices>,
         directory: Directory,
     ) -> Arc<Self> {
-        let own = Slices::new(changed, directory.max_pieces).into();
+        let own = directory.budget.empty(changed);
         Arc::new(Self {
             array,
             changed,
             directory,
             shared,
             own,
+            unboxed: OnceLock::new(),
             fetching: 0.into(),
             shared_reads: OnceLock::new(),
         })
@@ -192,6 +218,10 @@ impl ArrayMap {
         if let Some(page) = self.cached(wanted.start) {
             return Ok(page);
         }
+        self.unboxed.get().map_or(self, |it| it).fetch_page(version, wanted, limit).await
+    }
+
+    async fn fetch_page(&self, version: Version, wanted: Range<u64>, limit: u64) -> Result<Page> {
         let mut reach_bytes = self.fetching.lock().await;
         loop {
             if let Some(page) = self.cached(wanted.start) {
@@ -321,16 +351,17 @@ impl ArrayMap {
 
     /// A page that covers this offset, if none must be fetched.
     pub(super) fn cached(&self, offset: u64) -> Option<Page> {
-        let find = |slices: &Mutex<Slices>| slices.lock().get(self.changed, offset);
-        find(&self.shared).or_else(|| find(&self.own))
+        let find = |slices: &CachedSlices| slices.lock().get(self.changed, offset);
+        let found = find(&self.shared).or_else(|| find(&self.own));
+        found.or_else(|| self.unboxed.get()?.cached(offset))
     }
 
     fn insert(&self, mut page: MapPage) -> Page {
         let Directory { host, series, .. } = &self.directory;
         page.series.drain(..).for_each(|it| drop(series.insert(it, host.now())));
         let page = Page::of(page);
-        if !self.shared.lock().insert(self.changed, &page) {
-            self.own.lock().insert(self.changed, &page);
+        if !self.shared.change(|it| it.insert(self.changed, &page)) {
+            self.own.change(|it| it.insert(self.changed, &page));
         }
         page
     }

@@ -28,7 +28,7 @@ pub(super) struct Listing {
 impl Listing {
     /// About how many pieces' worth of memory it takes.
     pub fn weight(&self) -> usize {
-        self.entries.len() + self.zeros.len() + self.tiles.len() + 2
+        self.entries.len() + self.zeros.len() + 2 * self.tiles.len() + 8
     }
 }
 
@@ -67,6 +67,9 @@ impl Page {
         for (some, layer) in [page.tiles, page.overlay, page.staged].into_iter().zip(Layer::ALL) {
             tiles.extend(some.into_iter().map(|tile| (tile, layer)));
         }
+        entries.shrink_to_fit();
+        zeros.shrink_to_fit();
+        tiles.shrink_to_fit();
         tiles.sort_by_key(|(tile, _)| tile.span.start);
         let further = |reach: &mut u64, (tile, _): &(Tile, _)| {
             *reach = tile.span.end.max(*reach);

@@ -56,7 +56,7 @@ impl Slices {
 
     /// About how many pieces' worth of memory it takes.
     pub fn weight(&self) -> usize {
-        self.added_weight + self.by_bytes.len() / 2
+        self.added_weight + 2 * self.by_bytes.len()
     }
 
     /// Moves on to a version in which only these `spans` have changed.
@@ -110,6 +110,12 @@ impl Slices {
         known.next().is_some_and(|first| known.any(|other| other != first))
     }
 
+    /// Drops all that it knows. From then on it takes pages only of its newest version, and later ones.
+    pub fn forget(&mut self) {
+        let has_overflowed = self.has_overflowed;
+        *self = Self { has_overflowed, ..Self::new(self.newest, self.max_weight) };
+    }
+
     fn make_room(&mut self) {
         if self.weight() <= self.max_weight {
             return;
@@ -118,13 +124,14 @@ impl Slices {
         let kept = BTreeMap::from_iter(kept.map(|it| (Arc::as_ptr(it), it.weight())));
         self.added_weight = kept.values().sum();
         if self.weight() > self.max_weight / 4 * 3 {
-            *self = Self { has_overflowed: true, ..Self::new(self.newest, self.max_weight) };
+            self.forget();
+            self.has_overflowed = true;
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use proptest::prelude::*;
     use saltpan_proto::directory::MapPage;
     use saltpan_proto::{Piece, SeriesId, Source};
@@ -132,7 +139,7 @@ mod tests {
     use super::*;
 
     /// Each byte lies in the series that is named after the version which wrote it.
-    fn page_of(written: &[u32], covers: Range<u64>) -> Page {
+    pub fn page_of(written: &[u32], covers: Range<u64>) -> Page {
         let piece = |at: u64| Piece {
             bytes: at..at + 1,
             source: Source::Series { id: SeriesId([written[at as usize]; 3]), offset: 0 },

@@ -17,7 +17,8 @@ use saltpan_runtime::Buffer;
 use super::Layer;
 use super::pacer::Pacer;
 use super::plan::{Origin, Part, Plan};
-use super::thin_reads::{Picks, Read, Reads};
+use super::shared_reads::SharedReads;
+use super::thin_reads::{self, Picks, Read, Reads};
 use super::tile_parts::{BRIDGED_GAP_BYTES, Crossing, Runs, TilePart, TileWindow};
 use crate::external;
 use crate::node::Node;
@@ -25,6 +26,8 @@ use crate::shards::{Encoded, FetchError, Location, Route, fetch, fetch_into, pic
 
 /// A plan of more parts is decoded as they come, since each may bring a frame for a few bytes.
 const MOST_UNDECODED_PARTS: usize = 8;
+/// A plan of more parts has such short ones that it fetches whole windows of their extents.
+const MOST_LONE_PARTS: usize = 2048;
 const MOST_FETCHES: usize = 32;
 const MOST_FETCHED_BYTES: u64 = 4 * BLOCK_BYTES;
 
@@ -40,6 +43,7 @@ pub(super) struct PartRead<'a> {
 enum Arrival<'a> {
     Fetched(PartRead<'a>, Result<Encoded, FetchError>),
     Picked(Vec<(&'a Part, Range<u64>)>, Option<Bytes>),
+    Opened(Vec<Option<picking::Pickable>>),
 }
 
 pub(super) fn is_scattered(plan: &Plan) -> bool {
@@ -171,7 +175,8 @@ async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'
     out[filled..].fill(0);
     plan.paint_unwritten(out);
 
-    let (mut untried, mut pacer) = (Reads::of(node, plan, route).await, Pacer::default());
+    let _windows = shared_reads(node, plan);
+    let (mut untried, mut pacer) = (Reads::of(node, plan, route), Pacer::default());
     let (mut reads, mut fetching_bytes) = (FuturesUnordered::new(), 0);
     let place = |packed: &Range<u64>| {
         (packed.start - plan.packed.start) as usize..(packed.end - plan.packed.start) as usize
@@ -194,6 +199,7 @@ async fn assemble(node: &Arc<Node>, plan: &Plan, out: &mut [u8], route: &Route<'
                 copied.map_err(|error| explain(plan, &window, error))?;
                 pacer.count_frames(held_bytes.div_ceil(FRAME_BYTES)).await;
             }
+            Arrival::Opened(opened) => untried.add_opened(opened),
             Arrival::Picked(places, None) => untried.fetch_instead(places),
             Arrival::Picked(places, Some(mut picked)) => {
                 places.iter().for_each(|(_, packed)| picked.copy_to_slice(&mut out[place(packed)]));
@@ -209,6 +215,7 @@ async fn arrival<'a>(node: &Arc<Node>, read: Read<'a>, route: &Route<'_>) -> Arr
             let fetched = fetch_window(node, &window, route).await;
             Arrival::Fetched(window, fetched)
         }
+        Read::Open(parts) => Arrival::Opened(thin_reads::open(node, parts, route).boxed().await),
         Read::Picks(Picks { holder, picks, places }) => {
             let len = places.iter().map(|(_, it)| (it.end - it.start) as usize).sum();
             Arrival::Picked(places, picking::request(node, (holder, picks), len, route).await)
@@ -348,6 +355,11 @@ pub(super) fn windows_within<'a>(
     })
 }
 
+fn shared_reads(node: &Node, plan: &Plan) -> Option<Arc<SharedReads>> {
+    let is_dense = plan.parts.len() > MOST_LONE_PARTS && plan.range.selection.is_contiguous();
+    plan.shared_reads.upgrade().or_else(|| is_dense.then(|| node.maps.lock().shared_reads()))
+}
+
 async fn fetch_committed(
     node: &Arc<Node>,
     plan: &Plan,
@@ -355,7 +367,7 @@ async fn fetch_committed(
     bytes: Range<u64>,
     route: &Route<'_>,
 ) -> Result<Encoded, FetchError> {
-    if let Some(shared) = plan.shared_reads.upgrade()
+    if let Some(shared) = shared_reads(node, plan)
         && let Some(found) = shared.get(node, location, bytes.clone(), (route, plan.len())).await
     {
         return Ok(found);

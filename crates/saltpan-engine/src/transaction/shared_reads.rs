@@ -31,7 +31,7 @@ type Key = (ExtentId, u64);
 /// `None` if it could not be fetched. Each reader then finds out about its own bytes.
 type Window = Arc<OnceCell<Option<Bytes>>>;
 
-/// It lasts for as long as some range among many tiles is open on the node.
+/// It lasts for as long as some range among many tiles is open on the node, or a block in tiny pieces is read.
 #[derive(Default)]
 pub(super) struct SharedReads(Mutex<Windows>);
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::future::join_all;
 use saltpan_proto::{FRAME_BYTES, NodeId};
 
 use super::plan::{Origin, Part, Plan};
@@ -18,11 +18,14 @@ use crate::shards::picking::{MOST_PICKS, Pick, Pickable};
 const THIN_SHARE: u64 = 8;
 /// Fewer frames come in one round of fetches.
 const LEAST_FRAMES: u64 = 32;
+/// So many parts are opened at once, and at most twice as many are open. Each holds its extent's index.
 const MOST_INDEX_READS: usize = 32;
 
 pub(super) enum Read<'a> {
     Fetch(PartRead<'a>),
     Picks(Picks<'a>),
+    /// The next parts of a thin selection, which must be [opened](open) before they are sorted.
+    Open(&'a [Part]),
 }
 
 impl Read<'_> {
@@ -31,7 +34,7 @@ impl Read<'_> {
         match self {
             Self::Fetch(window) => window.bytes.end - window.bytes.start,
             Self::Picks(it) if it.holder == own => it.picks.iter().map(Pick::stored_bytes).sum(),
-            Self::Picks(_) => 0,
+            Self::Picks(_) | Self::Open(_) => 0,
         }
     }
 }
@@ -49,8 +52,10 @@ pub(super) struct Reads<'a> {
     node: &'a Arc<Node>,
     route: &'a Route<'a>,
     plan: &'a Plan,
-    /// For each part, unless the selection is not thin.
-    pickable: Vec<Option<Pickable>>,
+    is_thin: bool,
+    /// For the parts that have been opened, from the first that is not sorted whole.
+    pickable: VecDeque<Option<Pickable>>,
+    is_opening: bool,
     /// The first part that is not sorted whole, and how far it is.
     next: (usize, u64),
     ready: VecDeque<Read<'a>>,
@@ -58,24 +63,16 @@ pub(super) struct Reads<'a> {
 }
 
 impl<'a> Reads<'a> {
-    pub async fn of(node: &'a Arc<Node>, plan: &'a Plan, route: &'a Route<'a>) -> Self {
-        let open = move |at: usize| async move {
-            match &plan.parts[at] {
-                Part { strided: true, origin: Origin::Committed(location), .. } => {
-                    Pickable::open(node, location, route).await
-                }
-                _ => None,
-            }
-        };
-        let pickable = match is_thin(plan) {
-            true => {
-                let opened = stream::iter(0..plan.parts.len()).map(open).buffered(MOST_INDEX_READS);
-                opened.collect().boxed().await
-            }
-            false => Vec::new(),
-        };
-        let (ready, gathering) = Default::default();
-        Self { node, route, plan, pickable, next: (0, 0), ready, gathering }
+    pub fn of(node: &'a Arc<Node>, plan: &'a Plan, route: &'a Route<'a>) -> Self {
+        let (is_thin, (pickable, is_opening, ready, gathering)) =
+            (is_thin(plan), Default::default());
+        Self { node, route, plan, is_thin, pickable, is_opening, next: (0, 0), ready, gathering }
+    }
+
+    /// Takes in what its last [`Read::Open`] gave.
+    pub fn add_opened(&mut self, opened: Vec<Option<Pickable>>) {
+        self.pickable.extend(opened);
+        self.is_opening = false;
     }
 
     /// Picks that have not come are fetched.
@@ -87,9 +84,9 @@ impl<'a> Reads<'a> {
         self.ready.extend(windows_within(self.plan, part, packed).map(Read::Fetch));
     }
 
-    fn sort(&mut self, at: usize, window: PartRead<'a>) {
+    fn sort(&mut self, window: PartRead<'a>) {
         let PartRead { plan, part, ref packed, ref bytes } = window;
-        let is_picked = self.pickable.get(at).is_some_and(Option::is_some)
+        let is_picked = self.pickable.front().is_some_and(Option::is_some)
             && plan.find_cached(part, packed.start, bytes).is_none();
         if !is_picked {
             return self.ready.push_back(Read::Fetch(window));
@@ -104,7 +101,7 @@ impl<'a> Reads<'a> {
             let to_end = FRAME_BYTES - start.wrapping_add_signed(part.shift) % FRAME_BYTES;
             let own = next..selection.packed_within(start..start + to_end).end.min(packed.end);
             let (bytes, runs) = (selection.span_of(own.clone()), selection.run_groups(own.clone()));
-            let pick = self.pickable[at].as_ref().and_then(|it| {
+            let pick = self.pickable[0].as_ref().and_then(|it| {
                 it.pick(
                     (self.node, self.route),
                     &in_extent(bytes),
@@ -134,9 +131,19 @@ impl<'a> Reads<'a> {
 impl<'a> Iterator for Reads<'a> {
     type Item = Read<'a>;
 
+    /// It may have more once one of those that it has given has ended.
     fn next(&mut self) -> Option<Read<'a>> {
         while self.ready.is_empty() {
             let (at, from) = self.next;
+            let unopened = &self.plan.parts[at + self.pickable.len()..];
+            if self.is_thin && !unopened.is_empty() {
+                if !self.is_opening && self.pickable.len() <= MOST_INDEX_READS {
+                    self.is_opening = true;
+                    return Some(Read::Open(&unopened[..unopened.len().min(MOST_INDEX_READS)]));
+                } else if self.pickable.is_empty() {
+                    return None;
+                }
+            }
             let Some(part) = self.plan.parts.get(at) else {
                 return self.gathering.pop_first().map(|(_, picks)| Read::Picks(picks));
             };
@@ -144,13 +151,33 @@ impl<'a> Iterator for Reads<'a> {
             match windows_within(self.plan, part, rest).next() {
                 Some(window) => {
                     self.next = (at, window.packed.end);
-                    self.sort(at, window);
+                    self.sort(window);
                 }
-                None => self.next = (at + 1, 0),
+                None => {
+                    self.pickable.pop_front();
+                    self.next = (at + 1, 0);
+                }
             }
         }
         self.ready.pop_front()
     }
+}
+
+/// Carries out a [`Read::Open`].
+pub(super) async fn open(
+    node: &Arc<Node>,
+    parts: &[Part],
+    route: &Route<'_>,
+) -> Vec<Option<Pickable>> {
+    let open = |at: usize| async move {
+        match &parts[at] {
+            Part { strided: true, origin: Origin::Committed(location), .. } => {
+                Pickable::open(node, location, route).await
+            }
+            _ => None,
+        }
+    };
+    join_all((0..parts.len()).map(open)).await
 }
 
 fn is_thin(plan: &Plan) -> bool {

@@ -512,6 +512,16 @@ impl WriteSet {
         }
         Ok((pieces, tiles))
     }
+
+    /// About how many pieces and tiles [`Self::pieces`] gives at most.
+    pub fn most_pieces(&self, Opened { array, selection, .. }: &Opened) -> u64 {
+        let (written, runs) = (self.written.lock(), selection.run_count());
+        if runs <= 1 || Grid::of(&array.spec).tile_of(selection, Source::Hole).is_some() {
+            return written.len() as u64;
+        }
+        let bytes: u64 = written.iter().map(|(packed, _)| packed.end - packed.start).sum();
+        written.len() as u64 + bytes / (selection.len() / runs).max(1)
+    }
 }
 
 fn too_many_zeros(array: &str) -> Error {

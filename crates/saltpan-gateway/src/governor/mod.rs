@@ -7,6 +7,7 @@
 mod cgroup;
 mod claims;
 mod gauge;
+mod heap_watch;
 mod job_limits;
 
 use std::io;
@@ -24,6 +25,7 @@ pub(crate) use self::cgroup::contains_process;
 use self::claims::Claims;
 pub(crate) use self::claims::Request as ClaimRequest;
 use self::gauge::Gauge;
+use self::heap_watch::HeapWatch;
 use crate::block_cache::BlockCache;
 use crate::config::GatewayConfig;
 use crate::programs::Programs;
@@ -79,6 +81,7 @@ impl Governor {
             capacity: host.metrics().counter("cache_capacity_bytes"),
             claims: Claims::new(config.memory_bytes, gauge.is_enforced()),
             is_woken: Arc::default(),
+            heap: config.owns_process.then(|| HeapWatch::new(&engine, config.memory_bytes)),
             gauge,
             engine,
             host,
@@ -134,6 +137,8 @@ struct ControlLoop {
     engine: Engine,
     host: Host,
     gauge: Gauge,
+    /// Absent where the process has other nodes, or programs.
+    heap: Option<HeapWatch>,
     sizer: CacheSizer,
     claims: Claims,
     /// A message that only wakes the thread is on its way.
@@ -171,6 +176,7 @@ impl ControlLoop {
     fn step(&mut self, request: Option<ClaimRequest>) -> io::Result<Duration> {
         let now = self.host.now();
         self.is_woken.store(false, Ordering::SeqCst);
+        self.heap.iter().for_each(|heap| heap.step(&self.engine, &self.programs));
         let counted =
             [&self.programs.headroom, &self.programs.buffers_headroom].map(|it| (it, it.ask(0)));
         let usage = self.gauge.measure(now, &self.blocks, &self.programs)?;

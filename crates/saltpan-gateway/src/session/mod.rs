@@ -11,6 +11,7 @@ mod credentials;
 mod dispatcher;
 pub(crate) mod ending;
 mod external;
+mod gating;
 pub(crate) mod inheritance;
 pub(crate) mod mailboxes;
 mod mapped;

@@ -28,7 +28,7 @@ const GRACE_SLOTS: u32 = 4;
 /// Each run of a gather may be a read of its own, so this many count as one more load.
 const RUNS_PER_LOAD: usize = 64;
 /// Likewise for whole ranges.
-const RANGES_PER_LOAD: u32 = 4;
+const RANGES_PER_LOAD: u64 = 4;
 
 /// A block that is needed later is decoded after this long in any case, so that no call waits on a program.
 const MOST_POSTPONED: Duration = Duration::from_millis(500);
@@ -225,7 +225,7 @@ pub(super) fn load_ranges(
     let work = async move {
         let _room = session.make_room_in(&slot, 0..bytes).await?;
         let _turn =
-            session.share.loads.acquire_many(1 + ranges.len() as u32 / RANGES_PER_LOAD).await;
+            session.share.loads.acquire_many(1 + ranges.len() as u64 / RANGES_PER_LOAD).await;
         session.wait_until_served().await?;
         let (session, txn, mut rest) = (&*session, &*shared, slot.bytes_mut(0..bytes));
         let read = |range: usize| {
@@ -253,7 +253,7 @@ pub(super) fn gather(
     let work = async move {
         let _room = session.make_room_in(&slot, 0..bytes).await?;
         let loads = 1 + packed.len() / RUNS_PER_LOAD;
-        let _turn = session.share.loads.acquire_many(loads as u32).await;
+        let _turn = session.share.loads.acquire_many(loads as u64).await;
         stored.await;
         session.wait_until_served().await?;
         small_reads::read(&session, (&shared, range), &packed, slot.bytes_mut(0..bytes)).await?;

@@ -35,6 +35,8 @@ use crate::tiers::WholeBlocks;
 
 /// How long a call waits for its user's programs to give slots back.
 const WAIT_FOR_SLOT: Duration = Duration::from_secs(10);
+/// And for other users' programs, which may have to finish first.
+const WAIT_FOR_OTHERS: Duration = Duration::from_secs(120);
 /// More than the kernel charges the node for a connection and its files.
 const CONNECTION_BYTES: u64 = 64 << 10;
 /// More than a socket holds of answers that are not read.
@@ -210,10 +212,13 @@ impl Session {
             return Ok(reserved);
         }
         let (started, _turn) = (Instant::now(), self.waiting.lock().await);
+        let mut own_since = started;
         loop {
             if let Some(reserved) = reserve_slot() {
                 return Ok(reserved);
-            } else if started.elapsed() > WAIT_FOR_SLOT {
+            } else if started.elapsed() < WAIT_FOR_OTHERS && self.slots.is_crowded_out() {
+                own_since = Instant::now();
+            } else if own_since.elapsed() > WAIT_FOR_SLOT {
                 let (uid, limit) = (self.user.uid, Limit::MappedBlocks);
                 self.gateway.engine.note_refusal(uid, limit, &self.slots.held_bytes);
                 return Err(Error::unavailable(limit.reached_by(uid)));

@@ -143,7 +143,13 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     fs::create_dir(&dir).expect("a directory");
 
     let seeds = vec!["node-0".into()];
-    let config = saltpan_consensus::Config { pool: POOL, node, address: address.clone(), seeds };
+    let config = saltpan_consensus::Config {
+        pool: POOL,
+        node,
+        address: address.clone(),
+        seeds,
+        memory_bytes: 256 << 20,
+    };
     if id == 0 {
         saltpan_consensus::found(disk("replica"), &config).await.expect("a new pool");
     }

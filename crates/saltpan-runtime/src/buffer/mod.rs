@@ -18,6 +18,7 @@ use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 use self::arena::{Arena, HUGE_PAGE_BYTES};
 pub use self::streaming::copy_past_cache;
+use crate::HEAP;
 
 const PAGE_BYTES: usize = saltpan_proto::PAGE_BYTES as usize;
 const MAX_HEAP_BYTES: usize = 32 << 10;
@@ -156,6 +157,7 @@ fn carve(size: usize) -> Option<NonNull<u8>> {
     };
     let new_bytes = arena.warm_bytes() - warm_bytes;
     drop(arena);
+    HEAP.note(size as i64);
     GROWTH_GATE.get().filter(|_| new_bytes > 0).inspect(|wait| wait(new_bytes as u64));
     NonNull::new(ptr::with_exposed_provenance_mut(start))
 }
@@ -183,6 +185,7 @@ fn map_region(bytes: usize) -> Option<std::ops::Range<usize>> {
 }
 
 fn give_back(start: usize, bytes: usize) {
+    HEAP.note(-(bytes as i64));
     ARENA.lock().give_back(start..start + bytes);
 }
 

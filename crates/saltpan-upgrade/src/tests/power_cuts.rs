@@ -82,7 +82,13 @@ async fn files_of(disk: &dyn Disk) -> Files {
 #[test]
 fn the_power_may_fail_at_any_step_and_any_number_of_times() {
     let (old, plan, own) = (old_files(), plan(), Checkpoint::parse(CHECKPOINT).unwrap());
-    let config = Config { pool: own.pool, node: own.node, address: "a".into(), seeds: vec![] };
+    let config = Config {
+        pool: own.pool,
+        node: own.node,
+        address: "a".into(),
+        seeds: vec![],
+        memory_bytes: 256 << 20,
+    };
     let end = own.log().unwrap().end().point.position;
     let mut first_cuts = Vec::new();
     // A call to the disk takes up to 2 ms, so the first cut comes after each of them in turn.
