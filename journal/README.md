@@ -1198,6 +1198,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K125](bug-K125-a-part-of-an-aborted-batch-was-committed.md) | A part of an aborted batch was said to be committed |
 | [K119](bug-K119-dask-repeated-an-augmented-assignment.md) | Dask repeated `array[...] += 1` |
 | [K121](bug-K121-joblibs-workers-filled-a-copy.md) | Joblib's workers filled a copy of a write view |
+| [OTL7](bug-OTL7-a-delayed-write-passed-for-made-after-a-rollback.md) | A delayed write passed for made after a rollback |
 
 The designs and checks that several of them share:
 
@@ -1255,6 +1256,7 @@ The designs and checks that several of them share:
 - [Leads on launchers](leads-on-launchers.md)
 - [Tests for six bugs that had none](showing-six-admitted-bugs.md)
 - [The first testers' scripts, run again](the-first-testers-scripts-again.md)
+- [A test that waited for another test's pin](a-pin-that-would-not-go.md)
 - [Two alarms of the record checker](two-alarms-of-the-record.md)
 - [Serving a dataset over HTTP](serving.md)
 - [Nodes that only run programs](programs-only-nodes.md)

@@ -66,6 +66,22 @@ def test_a_delayed_write_may_wait_for_more_than_a_day(pool, monkeypatch, kind):
     assert values(pool) == [0, 0] * (kind == "append") + [5, 5]
 
 
+@pytest.mark.filterwarnings("ignore:.*is private")
+@pytest.mark.parametrize("how", ["rollback", "truncation"])
+@pytest.mark.parametrize("kind", DELAYED)
+def test_a_delayed_write_that_was_taken_back_does_not_pass_for_made(pool, kind, how):
+    """OTL7."""
+    later = delayed(pool, kind)
+    pool.create_snapshot("before", "d")
+    later.compute()
+    if how == "rollback":
+        housekeeping.restore_snapshot(pool, "before")
+    else:
+        pool.open("d/v").truncate(1)
+    with pytest.raises((saltpan.NotFound, saltpan.Refused)):
+        later.compute(scheduler="sync")
+
+
 def test_a_job_of_several_days_may_store_a_chunk_again(pool, monkeypatch):
     later = delayed(pool, "new")
     pool.open("d/v")[0] = 5  # As a task does whose worker is then lost.

@@ -12,7 +12,7 @@ from history.cluster import Cluster, wait_until
 from history.network import Network
 from jobs.launching import python
 
-UNNAMED = 3
+UNNAMED, ENDED = 3, 4
 SHORT = "for step in team.steps(2): team.barrier()"
 COUNTING = """
     counts = pool.create("counts", team.size, "i8")
@@ -23,6 +23,16 @@ COUNTING = """
         with step.transaction(counts.update(np.s_[team.rank : team.rank + 1])) as (y,):
             y += 1
     assert (counts[:] == 30).all()
+"""
+UNSAVED = """
+    u, row = pool.create("u", (team.size + 2, 1000), "f8"), team.rank + 1
+    for step in team.steps(20, save_every=10):
+        if step.number == 13:
+            Path("reached").touch()
+            wait_for("go")
+        with step.transaction({step}) as views:
+            views[-1][...] = views[0].max() + 1
+        time.sleep(0.1)
 """
 
 
@@ -39,11 +49,11 @@ def running(dir: Path, size: int) -> Iterator[Cluster]:
 
 @contextlib.contextmanager
 def launched(
-    cluster: Cluster, job: int, nodes: Sequence[int], code: str
+    cluster: Cluster, job: int, nodes: Sequence[int], code: str, *options: object
 ) -> Iterator[list[subprocess.Popen]]:
     """A launcher on each of the nodes, as `srun` starts them."""
     launchers = []
-    words = ["run", "--restartable", "--ranks", len(nodes), "--", *python(code)]
+    words = ["run", "--restartable", "--ranks", len(nodes), *options, "--", *python(code)]
     try:
         for task, node in enumerate(nodes):
             slurm = {"JOB_ID": job, "STEP_ID": 0, "NTASKS": len(nodes), "PROCID": task}
@@ -83,6 +93,29 @@ def cut_under_a_job(dir: Path, links: int) -> None:
             assert [launcher.wait(230) for launcher in launchers] == [0] * len(workers)
 
 
+def cut_between_saves(dir: Path, step: str, restarts: int) -> None:
+    """Two ranks that need each other's unsaved steps lose the link between their nodes."""
+    with running(dir, 7) as cluster:
+        nodes = [it["id"] for it in cluster.status(0)["nodes"] if not it["voter"]]
+        code, options = UNSAVED.format(step=step), ["--max-restarts", restarts]
+        with launched(cluster, 7, [*nodes, 0], code, *options) as launchers:
+            assert wait_until((dir / "reached").exists, 120)
+            cut(cluster, nodes[0], nodes[1:])
+            (dir / "go").touch()
+            sys.exit(ENDED if any(launcher.wait(400) for launcher in launchers) else 0)
+
+
+def cut_in_two(dir: Path, _links: int) -> None:
+    """Only node 3 reaches all the others."""
+    with running(dir, 5) as cluster:
+        code = UNSAVED.format(step="u.write(row)").replace("steps(20", "steps(200")
+        with launched(cluster, 7, [0, 1, 2], code) as launchers:
+            assert wait_until((dir / "reached").exists, 120)
+            (dir / "go").touch()
+            cut(cluster, 1, [0, 2]), cut(cluster, 4, [0, 2])
+            sys.exit(ENDED if all(launcher.wait(400) for launcher in launchers) else 0)
+
+
 def split_launchers(dir: Path, links: int) -> None:
     """A job's name decides its homes. For one name in ten, these two launchers share none."""
     with running(dir, 5) as cluster, contextlib.ExitStack() as jobs:
@@ -110,6 +143,11 @@ if __name__ == "__main__":
     scenarios = {
         "starting": start_jobs,
         "running": cut_under_a_job,
+        "halos": lambda dir, _: cut_between_saves(
+            dir, "u.read(slice(row - 1, row + 2)), u.write(row)", 10
+        ),
+        "counter": lambda dir, _: cut_between_saves(dir, "u.update(0)", 2),
+        "two sides": cut_in_two,
         "split": split_launchers,
         "status": ask_for_status,
     }

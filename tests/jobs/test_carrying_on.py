@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from history.network import isolating_command
-from jobs.cut_links import UNNAMED
+from jobs.cut_links import ENDED, UNNAMED
 from jobs.launching import as_by_srun, launched, python, report, restartable
 from standins import COMMAND, wait_until
 
@@ -174,6 +174,21 @@ def test_jobs_start_while_a_node_is_cut_off_from_some(public_dir: Path, links: i
 @pytest.mark.parametrize("links", [2, 1], ids=["two", "control"])
 def test_a_job_leaves_the_node_that_is_cut_off_from_some(public_dir: Path, links: int) -> None:
     assert _run_beside_cut_links("running", public_dir, links) == 0
+
+
+@pytest.mark.waits
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        pytest.param("halos", marks=pytest.mark.open_bug("STP12", shows="often")),
+        pytest.param("counter", marks=pytest.mark.open_bug("STP13", shows="rarely")),
+        pytest.param("two sides", marks=pytest.mark.open_bug("RKD10", shows="rarely")),
+    ],
+)
+def test_a_job_with_unsaved_steps_outlives_cut_links(public_dir: Path, scenario: str) -> None:
+    if (status := _run_beside_cut_links(scenario, public_dir, 1)) not in (0, ENDED):
+        pytest.fail("the job did not reach the cut")
+    assert status == 0
 
 
 @pytest.mark.waits

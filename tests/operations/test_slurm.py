@@ -14,7 +14,7 @@ NETWORK = 'ip link set lo up && ip address add 10.0.0.1/32 dev lo && "$@"'
 @pytest.mark.skipif(not os.path.exists("/usr/sbin/slurmctld"), reason="needs Slurm")
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can run slurmd")
 @pytest.mark.parametrize(
-    "file", ["scenarios.py", "team_scenarios.py", "mpi_scenarios.py", "memory_scenarios.py"]
+    "file", [f"{it}scenarios.py" for it in ("", "team_", "mpi_", "memory_", "settings_")]
 )
 def test_the_slurm_files_work_under_a_real_slurm(file):
     scenarios = Path(__file__).parents[1] / "slurm" / file

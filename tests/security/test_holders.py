@@ -56,6 +56,12 @@ def test_a_new_view_and_a_new_pin_outlast_a_replacement(stand_ins, pool):
 
 
 def test_a_copy_of_a_pin_works_on_another_node_for_its_holder_alone(stand_ins, pool):
+    def is_pinned() -> bool:
+        """The pool is shared, and an earlier test's snapshot may await Python's collector."""
+        own = [it for it in stand_ins.status()["old_versions"] if it["version"] > start]
+        return any("process" in it["held_by"] for it in own)
+
+    start = pool._connection().version()
     publish(stand_ins)
     alice, carol = connect_as(stand_ins, ALICE), connect_as(stand_ins, CAROL)
     with acting(stand_ins, BOB) as bob:
@@ -68,7 +74,8 @@ def test_a_copy_of_a_pin_works_on_another_node_for_its_holder_alone(stand_ins, p
                 at_version(carol, fixed)[0]
         with pytest.raises(saltpan.PermissionDenied, match="deleted or replaced"):
             carol._connection().last_change(fixed["d/a"]._id, fixed.version)
-    wait_until(lambda: "process" not in str(stand_ins.status()["old_versions"]), "the pin to go")
+        wait_until(is_pinned, "the pin to show")
+    wait_until(lambda: not is_pinned(), "the pin to go")
     with pytest.raises(saltpan.PermissionDenied, match="deleted or replaced"):
         at_version(elsewhere, fixed)[0]
 

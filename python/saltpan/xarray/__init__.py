@@ -49,6 +49,7 @@ from saltpan._revision import Gate, Revision
 from saltpan.errors import Conflict
 from saltpan.pool import Pool
 from saltpan.xarray._backend import SaltpanBackendEntrypoint, group_name, to_pool
+from saltpan.xarray._receipt import Written
 from saltpan.xarray._store import Mode, Region, SaltpanStore
 from saltpan.xarray._writer import End, Writer
 
@@ -216,7 +217,11 @@ def write_dataset(
                 with at_most_once(connection, None, has_labels=True):
                     pass
             inputs = _computation.Inputs(it.data for it in given.variables.values() if it.chunks)
-            return turn.delay(partial(append_once, turn, planned.ends(), inputs))
+            ends = planned.ends()
+            turn.receipt.written = [
+                Written(f"{name}/{at}", it.id, it.origin) for at, it in ends.items()
+            ]
+            return turn.delay(partial(append_once, turn, ends, inputs))
     elif append_dim is not None and "saltpan.xarray._turns" in sys.modules:
         from saltpan.xarray import _turns  # Another thread may be half way through importing it.
 

@@ -38,7 +38,7 @@ from saltpan.xarray import _computation
 from saltpan.xarray._chunks import open_batch, store_chunks
 from saltpan.xarray._coding import Codec
 from saltpan.xarray._labels import Place, Slices
-from saltpan.xarray._receipt import Receipt
+from saltpan.xarray._receipt import Receipt, Written
 from saltpan.xarray._values import Source, Write
 
 CheckLabels = Callable[[Revision], None]
@@ -55,6 +55,7 @@ def delay(
     """A `dask.delayed` that writes the Dask arrays once, after the new arrays have their names."""
     _computation.watch()
     chunked, receipt = [each for each in writes if each.source.is_chunked], Receipt(pool)
+    receipt.written = [Written(it.array.name, it.array._id, it.array._id) for it in chunked]
     # The caller may go on to change its Dask arrays in place.
     published = [
         replace(it, is_staged=False, source=Source(it.source.variable.copy(), it.source.codec))
