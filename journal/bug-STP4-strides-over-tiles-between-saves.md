@@ -6,6 +6,8 @@
 
 **Fix.** All three call `Transaction::prepare_to_write`.
 
+Tiles that the same save stages cannot be rewritten first. So a layer with steps leaves out the bytes that a whole box of another layer saves, since each writes the present values. In the step that saves, such a range becomes a layer too. That waits for `Gate::UnsavedSteps`.
+
 **Cost.** What it costs any such write.
 
-**Test.** `jobs/test_unsaved_budget.py::a_save_rewrites_the_tiles_that_its_strides_would_cut`.
+**Test.** `jobs/test_unsaved_budget.py::a_save_rewrites_the_tiles_that_its_strides_would_cut` and `tiles_and_strides_of_different_steps_are_saved_together`.

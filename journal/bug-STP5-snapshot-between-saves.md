@@ -4,7 +4,7 @@
 
 **Cause.** A begin was checked only against the interval that was open when it was made.
 
-**Fix.** A nameless snapshot remembers which arrays had unsaved writes, and refuses to read, copy or compare those. Its pickles do too. Refusing the snapshot itself would refuse a job that opens a dataset for its grid.
+**Fix.** A nameless snapshot remembers which arrays had unsaved writes, and refuses to read, copy or compare those. Its pickles do too. Refusing the snapshot itself would refuse a job that opens a dataset for its grid. A batch that the job opens between saves has such a version too, so its parts may read only in that step.
 
 **Cost.** The untouched rows of such an array are refused too.
 

@@ -1,6 +1,7 @@
 """All that grows between two saves has a step save early, and never gets a later step refused."""
 
 import numpy as np
+import pytest
 
 from jobs.launching import launched, python
 
@@ -85,3 +86,20 @@ def test_a_save_rewrites_the_tiles_that_its_strides_would_cut(stand_ins, pool):
     saving_steps(stand_ins, 1, 2, 'u = pool.open("u")', work)
     values[:, :, ::64] += 1
     assert (u[:] == values).all()
+
+
+@pytest.mark.parametrize("order", ["ts", "st", "tst", "sts-"])
+def test_tiles_and_strides_of_different_steps_are_saved_together(stand_ins, pool, order):
+    """STP4. A step writes tiles, adds to every 64th column, or does nothing."""
+    work = f"""
+            for start in range(team.rank * 40, 640, 160) if {order!r}[step.number] == "t" else ():
+                with step.transaction(u.write(np.s_[:, :, start : start + 40])) as (y,):
+                    y[:] = np.arange(start, start + 40) + 1
+            if ({order!r}[step.number], team.rank) == ("s", 0):
+                with step.transaction(u.update(np.s_[:, :, ::64])) as (y,):
+                    y += 1000
+    """
+    saving_steps(stand_ins, 4, len(order), 'u = pool.create("u", (30, 200, 640), "i4")', work)
+    expected = np.arange(640) + 1
+    expected[::64] += 1000 * ("s" in order.rpartition("t")[2])
+    assert (pool.open("u")[:] == expected).all()

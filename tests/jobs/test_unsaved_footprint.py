@@ -107,6 +107,39 @@ def test_a_snapshot_never_shows_the_last_save_in_place_of_later_steps(stand_ins,
 
 
 @EVERY
+def test_nor_does_a_batch_that_outlives_its_step(stand_ins, pool, every):
+    code = f"""
+        a = pool.create("a", 1, "i8")
+        for step in team.steps(3, save_every={every}):
+            if step.number == 1:
+                batch = pool.batch().__enter__()
+            with step.transaction(a.update()) as (y,):
+                y += 1
+        try:
+            with pool.transaction(a.read(), batch=batch) as (x,):
+                print(x[0])
+        except saltpan.NotRepeatable:
+            print("refused")
+    """
+    with launched(stand_ins, 1, python(code)) as job:
+        assert job.finish() == ("1" if every == 1 else "refused")
+
+
+def test_an_append_is_refused_at_its_begin_if_an_unsaved_step_has_named_its_rows(stand_ins, pool):
+    code = """
+        a = pool.create("a", 0, "i8")
+        for step in team.steps(2, save_every=2):
+            try:
+                with step.transaction(a.append(1) if step.number else a.update(np.s_[0:])):
+                    print("begun")
+            except saltpan.NotRepeatable:
+                print("refused")
+    """
+    with launched(stand_ins, 1, python(code)) as job:
+        assert job.finish().split() == ["begun", "refused"]
+
+
+@EVERY
 def test_an_array_that_is_sent_to_another_program_does_not_show_it_the_last_save(
     stand_ins, pool, every, monkeypatch
 ):

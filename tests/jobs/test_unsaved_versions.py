@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from formats.releases import old_pool
 from jobs.launching import launched, python
 
 EVERY = pytest.mark.parametrize("every", [1, 10], ids=["control", "unsaved"])
@@ -120,3 +121,23 @@ def test_the_places_of_appends_count_from_their_step(stand_ins, pool, every):
     log = stand_ins.command("job", f"places-{every}", "--log").stdout
     values, places = np.array(log.split(), int).reshape(12, 2).T
     assert (pool.open("hits")[:][places] == values).all()
+
+
+def test_until_an_upgrade_is_finalized_steps_keep_to_the_version_of_the_last_save():
+    """So do the nodes of release 0.4, and all ranks of a step must read the same."""
+    code = """
+        a = pool.create(sys.argv[1], 1, "i8")
+        for step in team.steps(2, save_every=2):
+            with step.transaction(a.read()) as (x,):
+                seen = team.allgather(int(x[0]))
+            with team.repeatable():
+                a[0] = 1
+        assert seen == [int(sys.argv[1] == "after")] * 3
+    """
+    with old_pool("0.4-killed") as old:
+        old.up("--archive", f"cold=file://{old.dir}/cold")
+        with launched(old, 3, [*python(code), "before"]) as job:
+            job.finish()
+        old.command("upgrade", "finalize")
+        with launched(old, 3, [*python(code), "after"]) as job:
+            job.finish()

@@ -39,7 +39,8 @@ impl fmt::Display for Format {
 pub enum Gate {
     /// For [`Query::Holders`](crate::directory::Query::Holders), and for calling a holder through another node.
     HoldersQuery,
-    /// Each of a job's unsaved steps reads a version of its own, and their parts report their waits.
+    /// Each of a job's unsaved steps reads a version of its own, their parts report their waits, and their
+    /// save relies on every node's word of which layers are staged.
     UnsavedSteps,
     /// The directory notes what truncations take from keys, and ages receipts by its ticks, not its date.
     Receipts,

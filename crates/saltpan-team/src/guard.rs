@@ -40,6 +40,8 @@ struct Local {
     writers: HashMap<TxnId, Writer>,
     /// Those that a worker has opened itself.
     batches: HashSet<TxnId>,
+    /// The batches that were opened between two saves, each with the step that was open.
+    between_saves: HashMap<TxnId, TxnId>,
     seat: Option<Arc<Seat>>,
 }
 
@@ -363,6 +365,9 @@ fn begin(
         }
         return Ok(txn);
     }
+    if let Some(batch) = options.batch.filter(|_| ranges.iter().any(|it| !it.0.intent.writes())) {
+        check_version_is_whole(batch)?;
+    }
     if !writes {
         if options.at.is_none() {
             admit_read("an array")?;
@@ -398,6 +403,18 @@ fn begin(
     Ok(txn)
 }
 
+/// The version of a batch that was opened between two saves lacks the unsaved steps. The node refuses the
+/// reads that would miss them, but it may have forgotten them once that step has ended.
+fn check_version_is_whole(batch: TxnId) -> Result<()> {
+    match local().between_saves.get(&batch) {
+        Some(&step) if Some(step) != unsaved_step() => Err(Reason::NotRepeatable.error(
+            "this batch was opened in an earlier step of a loop with `save_every`, and its version \
+             may lack steps that were not saved yet; end it in the step that opens it",
+        )),
+        _ => Ok(()),
+    }
+}
+
 /// Makes the commit of a transaction or a batch conditional on the job's record.
 fn fence_in(pool: PoolId, id: TxnId) {
     if is_worker() {
@@ -426,6 +443,9 @@ impl Guard for JobGuard {
 
     fn handle_batch(&self, pool: PoolId, id: TxnId) {
         fence_in(pool, id);
+        local()
+            .between_saves
+            .extend(unsaved_step().filter(|_| !is_exempt()).map(|step| (id, step)));
     }
 
     fn admit_commit(&self, id: TxnId, mut revision: Option<Revision>) -> Result<Option<Revision>> {
@@ -447,6 +467,7 @@ impl Guard for JobGuard {
             let mut local = local();
             local.writers.remove(&id);
             local.batches.remove(&id);
+            local.between_saves.remove(&id);
         }
     }
 

@@ -23,6 +23,12 @@ pub(super) struct Additions {
     pub rows: BTreeMap<ArrayId, u64>,
     /// How many ranges were appended.
     pub appends: u64,
+    /// The arrays of which a range lay wholly beyond the end.
+    #[serde(default)]
+    pub exceeded: BTreeSet<ArrayId>,
+    /// The layers whose bytes are in the batch already.
+    #[serde(default)]
+    pub staged: BTreeSet<u64>,
 }
 
 /// The sum of all nodes' [`Additions`].
@@ -34,10 +40,15 @@ pub(super) struct Footprint {
     pub rows: BTreeMap<ArrayId, u64>,
     /// How many regions are locked, and ranges appended.
     pub entries: u64,
+    pub exceeded: BTreeSet<ArrayId>,
+    pub staged: BTreeSet<u64>,
 }
 
 impl Footprint {
-    pub fn add(&mut self, Additions { locked, measured, rows, appends }: Additions) {
+    pub fn add(
+        &mut self,
+        Additions { locked, measured, rows, appends, exceeded, staged }: Additions,
+    ) {
         for region in &locked {
             self.entries += u64::from(!self.has_locked(region));
             self.locked.entry(region);
@@ -47,6 +58,8 @@ impl Footprint {
             *known = rows.max(*known);
         }
         self.measured.extend(measured);
+        self.exceeded.extend(exceeded);
+        self.staged.extend(staged);
         self.entries += appends;
     }
 
@@ -54,11 +67,33 @@ impl Footprint {
     pub fn as_additions(&self) -> Additions {
         let locked = BTreeSet::from_iter(self.locked.iter().map(|(region, ())| region.clone()));
         let (measured, rows) = (self.measured.clone(), self.rows.clone());
-        Additions { appends: self.entries - locked.len() as u64, locked, measured, rows }
+        let (exceeded, staged) = (self.exceeded.clone(), self.staged.clone());
+        Additions {
+            appends: self.entries - locked.len() as u64,
+            locked,
+            measured,
+            rows,
+            exceeded,
+            staged,
+        }
     }
 
     pub fn has_locked(&self, region: &Region) -> bool {
         self.locked.has(region)
+    }
+
+    /// The batch takes no rows that one of its ranges has named in vain, even in an earlier step.
+    pub fn check_appends(&self, ranges: &[Declared]) -> Result<()> {
+        if ranges
+            .iter()
+            .any(|it| matches!(it.intent, Intent::Append(_)) && self.exceeded.contains(&it.array))
+        {
+            return Err(Reason::NotRepeatable.error(
+                "a step that is not saved yet has declared rows beyond the end of this array, so none \
+                 can be appended before the save; keep that range within the array",
+            ));
+        }
+        Ok(())
     }
 
     /// Those that the save depends on, apart from the ones that have layers.
@@ -128,12 +163,16 @@ pub(super) async fn look_up(interval: &Interval, mut request: BeginRequest) -> R
 }
 
 /// Whether a range would be another one if its array had more rows.
-pub fn depends_on_length(intent: &Intent, Opened { array, .. }: &Opened) -> bool {
+pub fn depends_on_length(intent: &Intent, opened: &Opened) -> bool {
+    seen_length(intent, opened).is_some()
+}
+
+pub(super) fn seen_length(intent: &Intent, Opened { array, .. }: &Opened) -> Option<SeenLength> {
     match intent {
         Intent::Read(index) | Intent::Write(index) | Intent::Update(index) => {
-            SeenLength::of(array.id, &array.spec.shape, index).is_some()
+            SeenLength::of(array.id, &array.spec.shape, index)
         }
-        Intent::Append(_) => false,
+        Intent::Append(_) => None,
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use saltpan_proto::{ArrayId, BLOCK_BYTES, Error, NodeId, Opened, Result, Selection};
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +156,20 @@ impl Layer {
         self.runs.extend(above);
         self.is_staged &= below.is_staged;
         self.pins.extend(below.pins.iter().cloned());
+    }
+
+    /// The packed offsets of its range that lie in any of some regions.
+    pub async fn offsets_in(&self, regions: &[Region]) -> Result<RangeSet<u64>> {
+        let (Opened { array, selection, .. }, mut pacer) = (&*self.opened, Pacer::default());
+        let mut offsets = RangeSet::new();
+        for region in regions {
+            let (other, _) = region.index().resolve(&array.spec.shape, array.spec.item_bytes)?;
+            for shared in shared_runs(selection, &other, selection.span()) {
+                pacer.count_group(1).await;
+                offsets.extend(shared.map(|it| it.in_reader..it.in_reader + it.len));
+            }
+        }
+        Ok(offsets)
     }
 
     /// Hands `take` all that it has of some `packed` offsets of another range, in order, each run with its offset.

@@ -15,17 +15,19 @@ use saltpan_proto::local::BlockGrid;
 use saltpan_proto::share::Payer;
 use saltpan_proto::team::StepVersion;
 use saltpan_proto::{
-    BLOCK_BYTES, Committed, Declared, Error, ErrorKind, Intent, Opened, Result, TxnId, codec,
+    ArrayId, BLOCK_BYTES, Committed, Declared, Error, ErrorKind, Intent, Opened, Result, TxnId,
+    codec,
 };
 use saltpan_runtime::{Buffer, Lane};
 use tokio::time::{Instant, timeout_at};
 
 use super::budget::check_room;
-use super::footprint::depends_on_length;
+use super::footprint::seen_length;
 use super::interval::{Interval, State, no_step};
 use super::layer::{Known, Layer, LayerInfo};
 use super::peers::{Reply, Request};
 use super::region::Region;
+use super::saving::would_cut_tiles;
 use super::underlay::{Base, Underlay};
 use super::waits::until_deadlock;
 use crate::calls::unpack;
@@ -83,6 +85,10 @@ struct Begun {
 
 fn is_append(intent: &Intent) -> bool {
     matches!(intent, Intent::Append(_))
+}
+
+fn appends_to(txn: &Transaction, array: ArrayId) -> bool {
+    txn.ranges.iter().any(|it| is_append(&it.intent) && it.opened.array.id == array)
 }
 
 fn base_of(txn: &Transaction, range: &OpenRange) -> Base {
@@ -211,13 +217,15 @@ impl Begin<'_> {
     /// Begins as a part of the batch, which takes the locks. Then no other node's part is about to write
     /// those bytes, so the nodes that have a claim to them can be asked to give way.
     async fn with_locks(&self, reads: &[Option<Base>], is_saving: bool) -> Result<Begun> {
+        self.interval.state.lock().footprint.check_appends(&self.request.ranges)?;
         let writes = self.request.ranges.iter().filter(|it| it.intent.writes());
         let mut part = self.begin_in(self.interval.batch, writes.cloned().collect()).await?;
         self.has_locks.store(true, Ordering::Relaxed);
         let appends = part.ranges.iter().filter(|it| is_append(&it.intent));
         let appended_bytes =
             appends.map(|it| it.opened.selection.len()).fold(0, u64::saturating_add);
-        let is_staged = is_saving || appended_bytes > MOST_COPIED_BYTES;
+        let is_staged =
+            (is_saving && !self.would_cut_layers(&part)?) || appended_bytes > MOST_COPIED_BYTES;
         let bases = self.add_reads(&mut part, reads);
         let regions = self.written_regions(&bases)?;
         if regions.iter().any(|it| !self.interval.state.lock().has_claimed(it)) {
@@ -240,6 +248,18 @@ impl Begin<'_> {
             turn.locks = Some(Box::new(part));
         }
         Ok(Begun { txn, bases, turn })
+    }
+
+    /// Whether a part has a range with steps that crosses earlier steps' layers. The save then stages it with those.
+    fn would_cut_layers(&self, part: &Transaction) -> Result<bool> {
+        let state = self.interval.state.lock();
+        for OpenRange { intent, opened, .. } in &part.ranges {
+            let region = Region::of_range(intent, opened)?.filter(|it| would_cut_tiles(it, opened));
+            if region.is_some_and(|it| state.past.meeting(&it).any(|it| it.info.region.is_box())) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Puts the `read` ranges in their places among those of a part that has only the others. Gives all bases.
@@ -496,9 +516,14 @@ fn keep(txn: &Transaction, turn: &Turn, is_staged: bool, committed: &mut Committ
         let (intent, array) = (&txn.ranges[*position].intent, base.opened.array.id);
         if !(is_staged && runs.is_empty() && matches!(intent, Intent::Write(_))) {
             state.claim(declaration.clone(), region.as_ref(), base.clone());
-            if depends_on_length(intent, &base.opened) && !state.footprint.measured.contains(&array)
-            {
-                state.additions.measured.insert(array);
+            if let Some(seen) = seen_length(intent, &base.opened) {
+                let State { footprint, additions, .. } = &mut *state;
+                additions
+                    .measured
+                    .extend(Some(array).filter(|it| !footprint.measured.contains(it)));
+                additions
+                    .exceeded
+                    .extend(Some(array).filter(|_| seen.is_exceeded && !appends_to(txn, array)));
             }
         }
         let Some(region) = region.clone() else { continue };
@@ -525,6 +550,7 @@ fn keep(txn: &Transaction, turn: &Turn, is_staged: bool, committed: &mut Committ
         }
         let (id, is_dense) = (node.host.random(), layer.runs.gaps(&all).next().is_none());
         let info = LayerInfo { order, node: node.config.node, id, region, is_dense, includes_from };
+        state.additions.staged.extend(layer.is_staged.then_some(id));
         let layer = Arc::new(layer);
         node.unsaved.add_layer(id, txn.user.uid, &layer);
         state.add_present(Known { info: info.into(), own: Some(layer) });

@@ -60,6 +60,11 @@ impl Region {
         sizes.fold(0, u64::saturating_add).min(around)
     }
 
+    /// Whether it has no steps.
+    pub fn is_box(&self) -> bool {
+        self.axes.iter().all(|it| it.step == 1 || it.first == it.last)
+    }
+
     pub fn index(&self) -> Index {
         let slice = |&Positions { first, last, step }: &Positions| Axis::Slice {
             start: Some(first as i64),

@@ -9,14 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use rangemap::RangeSet;
 use saltpan_proto::directory::LockOwner;
 use saltpan_proto::local::BlockGrid;
-use saltpan_proto::{Declared, Error, ErrorKind, Intent, Result, User};
+use saltpan_proto::release::Gate;
+use saltpan_proto::{Declared, Error, ErrorKind, Intent, Opened, Result, User};
 use tokio::sync::oneshot;
 
-use super::interval::Interval;
-use super::layer::{Known, Layer};
+use super::interval::{Interval, State};
+use super::layer::{Known, Layer, LayerInfo};
+use super::region::Region;
 use super::underlay::{Base, Underlay};
+use crate::maintenance::flatten;
 use crate::shards::{Route, Urgency};
 use crate::transaction::write_set::Written;
 use crate::transaction::{self, BeginRequest, Plan, Transaction, read};
@@ -25,21 +29,57 @@ const COMMIT_WITHIN: Duration = Duration::from_secs(10);
 /// A part may be refused when a holder is lost, and its layers are still here.
 const ATTEMPTS: u32 = 3;
 
-/// A layer to save, and those that lie over it, itself included.
-type Pile = (Known, Arc<Layer>, Vec<Known>);
+/// A layer to save.
+struct Pile {
+    known: Known,
+    layer: Arc<Layer>,
+    /// Those that lie over it, itself included.
+    above: Vec<Known>,
+    /// Its packed offsets that other layers save.
+    left_out: RangeSet<u64>,
+}
+
+/// Whether a range's runs would cut a staged tile into more pieces than the directory takes. Committed tiles
+/// are rewritten beforehand, but staged ones cannot be.
+pub(super) fn would_cut_tiles(region: &Region, opened: &Opened) -> bool {
+    !region.is_box() && flatten::has_many_runs(opened)
+}
+
+/// The regions within which a layer with steps is left out. Each is a box, all of which gets this layer's
+/// values or later ones into the batch.
+fn boxes_that_save(state: &State, own: &LayerInfo) -> Vec<Region> {
+    let saves = |it: &LayerInfo| it.order > own.order || !state.footprint.staged.contains(&it.id);
+    let others = state.past.meeting(&own.region).map(|it| it.info);
+    others
+        .filter(|it| it.is_dense && it.region.is_box() && saves(it))
+        .map(|it| it.region.clone())
+        .collect()
+}
 
 /// `pid` is a rank's, which may write on a node that is being drained.
 pub(super) async fn save(interval: &Arc<Interval>, user: &User, pid: u32) -> Result<()> {
-    let mut parts = BTreeMap::<_, Vec<Pile>>::new();
+    // A node of the last release does not say which of its layers are staged.
+    let knows_staged = interval.peers.node.roster.membership().format.allows(Gate::UnsavedSteps);
+    let mut piles = Vec::new();
     {
         let state = interval.state.lock();
-        for known in state.past.own() {
-            let Some(layer) = known.own.clone().filter(|it| !it.is_staged) else { continue };
-            let above = state
-                .past
-                .meeting(&known.info.region)
-                .filter(|it| it.info.order >= known.info.order);
-            parts.entry(layer.part).or_default().push((known.clone(), layer, above.collect()));
+        for known @ Known { info, own } in state.past.own() {
+            let Some(layer) = own.clone().filter(|it| !it.is_staged) else { continue };
+            let above =
+                state.past.meeting(&info.region).filter(|it| it.info.order >= info.order).collect();
+            let has_steps = knows_staged && would_cut_tiles(&info.region, &layer.opened);
+            let boxes = if has_steps { boxes_that_save(&state, info) } else { Vec::new() };
+            piles.push((
+                Pile { known: known.clone(), layer, above, left_out: RangeSet::new() },
+                boxes,
+            ));
+        }
+    }
+    let mut parts = BTreeMap::<_, Vec<Pile>>::new();
+    for (mut pile, boxes) in piles {
+        pile.left_out = pile.layer.offsets_in(&boxes).await?;
+        if pile.left_out.gaps(&(0..pile.layer.opened.selection.len())).next().is_some() {
+            parts.entry(pile.layer.part).or_default().push(pile);
         }
     }
     let node = &interval.peers.node;
@@ -76,7 +116,7 @@ async fn stage_patiently(interval: &Interval, caller: (&User, u32), piles: &[Pil
 
 async fn stage(interval: &Interval, (user, pid): (&User, u32), piles: &[Pile]) -> Result<()> {
     let (peers, node) = (&interval.peers, &interval.peers.node);
-    let declare = |(Known { info, .. }, ..): &Pile| Declared {
+    let declare = |Pile { known: Known { info, .. }, .. }: &Pile| Declared {
         array: info.region.array,
         intent: Intent::Write(info.region.index()),
     };
@@ -91,7 +131,7 @@ async fn stage(interval: &Interval, (user, pid): (&User, u32), piles: &[Pile]) -
     let owner = request.owner;
     let part = transaction::begin(node, request, None, false).await.map_err(explain_deletion)?;
     part.prepare_to_write(owner, None).await;
-    for (position, (known, layer, above)) in piles.iter().enumerate() {
+    for (position, Pile { known, layer, above, left_out }) in piles.iter().enumerate() {
         let opened = layer.opened.clone();
         if part.opened[position].selection != opened.selection {
             let name = &opened.array.spec.name;
@@ -102,9 +142,9 @@ async fn stage(interval: &Interval, (user, pid): (&User, u32), piles: &[Pile]) -
         // Every node keeps its layers until the batch has committed, so none needs a hold.
         let base = Base { opened, map: None, version: interval.version, pins: Arc::default() };
         let underlay = Underlay::new(peers, base, above.clone(), [].into())?;
-        let leaves_fill = known.info.is_dense && above.len() == 1;
+        let leaves_fill = known.info.is_dense && above.len() == 1 && left_out.is_empty();
         let runs = layer.runs.iter().filter(|(_, it)| !leaves_fill || **it != Written::Fill);
-        let runs = rangemap::RangeSet::from_iter(runs.map(|(run, _)| run.clone()));
+        let runs = RangeSet::from_iter(runs.flat_map(|(run, _)| left_out.gaps(run)));
         for run in runs {
             copy(&part, position, (layer, &underlay), run).await?;
         }
