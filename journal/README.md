@@ -1199,6 +1199,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K119](bug-K119-dask-repeated-an-augmented-assignment.md) | Dask repeated `array[...] += 1` |
 | [K121](bug-K121-joblibs-workers-filled-a-copy.md) | Joblib's workers filled a copy of a write view |
 | [OTL7](bug-OTL7-a-delayed-write-passed-for-made-after-a-rollback.md) | A delayed write passed for made after a rollback |
+| [CNN1](bug-CNN1-a-bfloat16-array-stored-garbage.md) | An array of bfloat16 stored garbage |
+| [CNN2](bug-CNN2-xarray-ignored-attributes-that-were-bytes.md) | Xarray ignored attributes that were bytes |
 
 The designs and checks that several of them share:
 

@@ -136,6 +136,15 @@ def _is_a_variable(key: str, word: re.Match[str]) -> bool:
     return not word[2] or key in ("grid_mapping", "coordinate_interpolation")
 
 
+def as_netcdf_gives(attrs: Attrs) -> dict[Any, Any]:
+    """The attributes, with those that decode a variable as text or as one number.
+
+    h5py gives them as bytes and as arrays of one, which xarray would ignore or misapply.
+    """
+    keys = ("_Unsigned", "_Encoding", "units", "calendar", *PACKING, *NAMING_VARIABLES)
+    return {key: _as_text(value) if key in keys else value for key, value in attrs.items()}
+
+
 def _as_text(value: Any) -> Any:
     """HDF5 and Zarr may give text as bytes, or as a list of one."""
     if isinstance(value, list | tuple) and len(value) == 1:

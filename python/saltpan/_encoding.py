@@ -24,8 +24,16 @@ def encode_dtype(dtype: np.dtype[Any]) -> str:
             "use numbers, or strings of a set length such as 'U16'"
         )
     if not has_descr(dtype):
-        return repr(_with_offsets(dtype))
-    return dtype.str if dtype.names is None else repr(_literal(dtype.descr))
+        text = repr(_with_offsets(dtype))
+    else:
+        text = dtype.str if dtype.names is None else repr(_literal(dtype.descr))
+    # Another type would cast values otherwise, and raw bytes would keep a part of each.
+    if (read := decode_dtype(text, dtype.itemsize)) != dtype or read.kind != dtype.kind:
+        raise TypeError(
+            f"dtype {dtype} is not one of NumPy's own, and would be read back as {read}; "
+            f"convert the values, or store their bits with `.view('u{dtype.itemsize}')`"
+        )
+    return text
 
 
 def has_descr(dtype: np.dtype[Any]) -> bool:

@@ -38,10 +38,11 @@ class Batch(_native.Scope):
     open; an exception aborts them all, and so does the death of this process. If that is a part's
     `OutcomeUnknown`, from any process, `Refused` is raised in its place: nothing was saved.
 
-    The end call of a part only stages its writes. They are then safe from two node losses and still
-    locked, but invisible outside the batch. Every part sees its `read` ranges at the batch's
-    `version`, and its `update` ranges with the newest bytes, the batch's own included. A later part
-    may overwrite an earlier one, so a task that uses `write` can be run again.
+    The end call of a part only stages its writes. They are then still locked, and invisible outside
+    the batch. Unless it is an unsaved step's, they are safe from two node losses. Every part sees
+    its `read` ranges at the batch's `version`, and its `update` ranges with the newest bytes, the
+    batch's own included. A later part may overwrite an earlier one, so a task that uses `write` can
+    be run again.
 
     It can be pickled. A copy adds parts, and cannot end the batch.
 

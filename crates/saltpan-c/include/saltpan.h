@@ -162,7 +162,7 @@ typedef enum {
     SALTPAN_READ = 0,   /* A snapshot. Never waits for a writer, and never holds one up. */
     SALTPAN_WRITE = 1,  /* Held exclusively. The old bytes are never fetched. */
     SALTPAN_UPDATE = 2, /* Held exclusively. Read and write. */
-    SALTPAN_APPEND = 3  /* New rows, placed by the commit. Never waits. */
+    SALTPAN_APPEND = 3  /* New rows, placed by the commit. Never waits for a lock. */
 } saltpan_intent;
 
 /* NumPy's start:stop:step. Negative numbers count from the end, and the slice is clipped to the
@@ -246,8 +246,8 @@ uint64_t saltpan_version(const saltpan_txn *txn);
 /* The transaction's id, for saltpan_outcome. Valid until the transaction is released. */
 const char *saltpan_id(const saltpan_txn *txn);
 
-/* Commits. On SALTPAN_OK the writes are saved, and survive any two node losses. `appended_at`
- * receives the first row of each append, in the order declared. Views stay readable. */
+/* Commits. On SALTPAN_OK the writes are saved, and in a pool of five or more nodes survive any two
+ * losses. `appended_at` receives the first row of each append, in the order declared. Views stay readable. */
 saltpan_status saltpan_commit(saltpan_txn *txn, uint64_t *version, int64_t *appended_at);
 
 /* Frees the transaction and its views, aborting it if it has not committed. NULL is allowed. */
@@ -273,8 +273,9 @@ saltpan_status saltpan_assign(saltpan_pool *pool, const saltpan_range *range, co
 saltpan_status saltpan_begin_batch(saltpan_pool *pool, saltpan_txn **batch);
 
 /* saltpan_begin, for a part of the batch with this id, in any process of the same user on any node.
- * Its commit only stages its writes: they are safe from two node losses and still locked, but not
- * visible. Read ranges are seen at the version at which the batch began. Update ranges have the
+ * Its commit only stages its writes: they are still locked, and not visible. Unless the batch is an
+ * unsaved step's, they are safe from two node losses.
+ * Read ranges are seen at the version at which the batch began. Update ranges have the
  * newest bytes, the batch's own included. A later part may overwrite an earlier one. The places of
  * appends count from the first row that the batch appends to that array.
  *

@@ -79,7 +79,7 @@ pub enum Command {
         #[arg(required = true, trailing_var_arg = true, value_name = "CMD")]
         command: Vec<OsString>,
     },
-    /// Run a job of many ranks, and see it through crashes and drains
+    /// Run a job of many ranks, and with --restartable see it through crashes and drains
     #[command(after_long_help = include_str!("../help/run.txt"))]
     Run(RunArgs),
     /// For `saltpan run --mpi`: be one task of the MPI launcher

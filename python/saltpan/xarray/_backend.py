@@ -167,7 +167,7 @@ def _raw_variable(variable: _dataset.Variable, dims: tuple[str, ...]) -> xr.Vari
     chunks = [part.stop for part in first] + list(variable.shape[len(first) :])
     encoding = {"preferred_chunks": {d: n for d, n in zip(dims, chunks, strict=True) if n}}
     data = Bounded(LazyArray(variable.data))
-    raw = xr.Variable(dims, data, variable.attrs, encoding)
+    raw = xr.Variable(dims, data, _cf.as_netcdf_gives(variable.attrs), encoding)
     if variable.dtype.kind == "b":
         raw.attrs.pop("_FillValue", None)  # Zarr format 2 has False, which is not a missing value.
     if "_Unsigned" in raw.attrs and not variable.dtype.isnative:
