@@ -279,6 +279,18 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL2](bug-CL2-doomed-writers.md) | A writer that could not commit died of SIGBUS |
 | [RKD1](bug-RKD1-dead-holder-counted.md) | A commit was confirmed with a dead holder, and two later losses destroyed it |
 | [RKD3](bug-RKD3-batch-confirmed-unprotected.md) | A batch was confirmed 20 s after a holder died |
+| [RKD2](bug-RKD2-one-old-disk.md) | One old disk beside two empty ones hid a commit |
+| [OPT3-OPT7](bug-OPT3-OPT7-votes-never-replaced.md) | Dead directory-only voters were never replaced, and two losses could destroy the pool |
+| [OPT10](bug-OPT10-two-racks.md) | `hold` let one rack of two be switched off, and its data could not be read |
+| [OPT5](bug-OPT5-full-domain.md) | `status` said `healthy` while a full failure domain refused all writes |
+| [OPT2-SIB5](bug-OPT2-SIB5-schedule-deletes-last-copy.md) | A schedule deleted the last snapshot that could be read |
+| [SHR1](bug-SHR1-schedule-follows-a-move.md) | A stranger's move made a schedule delete its snapshots |
+| [OPT8](bug-OPT8-damaged-store-not-counted.md) | `status` stayed `healthy` after reads had found archived bytes lost |
+| [OPT1-OPT4](bug-OPT1-OPT4-backup-of-all.md) | An archive that was away, or one user's clones, cost others their backup |
+| [DSK3](bug-DSK3-drive-never-healed.md) | A drive's passing errors left data lost until a restart |
+| [OPT9](bug-OPT9-renumber-as-root.md) | `renumber` as root kept every node down |
+| [K109](bug-K109-purge-after-a-vast-restore.md) | A purge after a vast restore took another array out of snapshots |
+| [K111](bug-K111-overwritten-log.md) | A copy over a voter's log went unseen until the next start |
 | [CL4](bug-CL4-fork-beside-threads.md) | A child that was forked beside a running thread read old bytes |
 | [CL5](bug-CL5-one-failed-view-at-a-fork.md) | After one failed write, forked workers lost every view |
 | [CL6](bug-CL6-retry-meets-its-own-lock.md) | A retry after a failed end call raised `Deadlock` |

@@ -12,4 +12,4 @@
 If that takes over 10 s the write is refused, where it used to be confirmed. 12+3 stripes need no rebuilding for one loss.
 
 **Tests.** In the engine, `lost_holders::rkd1_*` and `a_long_write_calls_each_holder_once_and_a_small_one_calls_none`.
-`overload::so_it_does_if_it_loses_a_holder_just_before_its_end` passed only because of this bug. Two tests replace it: the write commits once its shards have been made again, and is refused in time before that.
+`overload::so_it_does_if_it_loses_a_holder_just_before_its_end` passed only because of this bug. Two tests replace it: the write commits once its shards have been made again, and before that it is either protected again or refused in time. Both then lose two more nodes, and read.

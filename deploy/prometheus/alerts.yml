@@ -52,7 +52,7 @@ groups:
           summary: "{{ $labels.instance }} runs, but cannot reach the directory as others can."
 
       - alert: SaltpanFlashNearlyFull
-        expr: sum(saltpan_flash_used_bytes unless saltpan_programs_only == 1) / sum(saltpan_flash_capacity_bytes) > 0.85
+        expr: sum(saltpan_flash_used_bytes unless saltpan_programs_only == 1) / sum(saltpan_flash_capacity_bytes) > 0.85 or max(saltpan_pool_held_bytes) / max(saltpan_pool_usable_flash_bytes) > 0.85
         for: 15m
         labels: {severity: ticket}
         annotations:

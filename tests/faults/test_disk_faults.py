@@ -77,6 +77,8 @@ def restart_without(cluster, *wiped):
         shutil.rmtree(cluster.flash(node))
     cluster.start(*cluster.nodes)
     wait_until(cluster.is_protected, "the pool to restart")
+    if len(wiped) == 2:
+        cluster.accept(0)  # Three disks cannot prove that none of them is old.
 
 
 @pytest.mark.parametrize("how", faults.TAMPERINGS)

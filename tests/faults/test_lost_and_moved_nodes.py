@@ -5,6 +5,7 @@ import shutil
 import socket
 import subprocess
 import tomllib
+from pathlib import Path
 
 import pytest
 
@@ -120,6 +121,23 @@ def test_renumber_needs_a_key_that_was_made_for_its_list(start_pool):
     assert "is new" not in stand_ins.command(*second, "--new-key", *addresses).stdout
     stand_ins.up()
     check_serves(stand_ins, 1)
+
+
+@pytest.mark.usefixtures("second_user")
+def test_root_does_not_renumber_another_users_node(start_pool):
+    """OPT9. The node could not open the file that it would leave."""
+    stand_ins = filled(start_pool, 1)
+    stand_ins.command("down")
+    config = stand_ins.dir / "conf/node-0.toml"
+    key = Path(tomllib.loads(config.read_text())["key"])
+    before = (key := config.parent / key).read_bytes()
+    os.chown(replica := stand_ins.dir / "node-0/directory", NOBODY, -1)
+    command = ["renumber", "--config", config, "--new-key", f"0={address_of(stand_ins, 0)}"]
+    assert f"belongs to user {NOBODY}" in refusal(stand_ins, *command)
+    assert key.read_bytes() == before
+    assert not (replica / "directory-renumbered").exists()
+    os.chown(replica, os.geteuid(), -1)
+    stand_ins.command(*command)
 
 
 @pytest.mark.parametrize("disk", ["kept", "gone"])

@@ -85,10 +85,9 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     pool = stand_ins.connect(leader)
     for name in ["written", "ocean/deleted", "ocean/stays", "described", "calm"]:
         pool.create(name, old.shape, "u1", dims=["x"])[:] = old
-    written, batch = pool.open("written"), pool.batch()
-    batch.__enter__()
-    with pool.transaction(written.write(np.s_[10:20]), batch=batch) as (view,):
-        view[:] = 1
+    # Zeros have no holders. Any other write is refused for their silence, and never logged.
+    write = pool.transaction(pool.open("written").write(np.s_[10:20]))
+    write.__enter__()[0][:] = 0
     changes = [
         lambda: pool.delete("ocean/deleted"),
         lambda: pool.create("made", 5, "u1"),
@@ -98,9 +97,9 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     # The leader logs changes only until it steps down, so they do not wait for the others' exit.
     with stand_ins.dying(*others), ThreadPoolExecutor(len(changes)) as threads:
         ends = [threads.submit(change) for change in changes]
-        with pytest.raises(saltpan.OutcomeUnknown):
-            batch.__exit__(None, None, None)
-    ids = [batch.id, *(end.exception().id for end in ends)]
+        with pytest.raises(saltpan.OutcomeUnknown) as unknown:
+            write.__exit__(None, None, None)
+    ids = [unknown.value.id, *(end.exception().id for end in ends)]
     stand_ins.kill(leader)
     starts = [launch(stand_ins, node) for node in others]
     await_advice(stand_ins, f"resume --lost {leader}")
@@ -115,7 +114,7 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     doubts = {doubt.names[0]: doubt for doubt in pool.doubts()}
     assert set(doubts) == {"written", "ocean/deleted", "made", "described"}
     assert "`saltpan doubts`" in stand_ins.command("status", check=False).stdout
-    assert batch.id in stand_ins.command("doubts").stdout
+    assert ids[0] in stand_ins.command("doubts").stdout
     for name, doubt in doubts.items():
         with pytest.raises(saltpan.InDoubt, match=f"saltpan doubts undo {doubt.id}") as raised:
             pool.open(name)

@@ -164,6 +164,8 @@ class Nemesis:
         for node in self._draw.sample(cluster.nodes, len(cluster.nodes)):
             cluster.start(node)
             time.sleep(self._draw.choice([0, 0, 0.5]))
+        if len(targets) == 2 and len(cluster.nodes) == 5:
+            cluster.accept(0)  # Three disks cannot prove that none of them is old.
 
     def _three_down(self) -> None:
         """More than is promised, but the disks come back, and with them every byte."""

@@ -1,15 +1,20 @@
-"""A restored copy is the array that it was copied from, and not its name's last holder (TOL8)."""
+"""A restored copy is the array that it was copied from, not its name's last holder (TOL8, K109)."""
 
 import pytest
 
-from saltpan.housekeeping import restore_snapshot
+from saltpan.housekeeping import _placement, restore_snapshot
 from security.test_strangers import be  # noqa: F401
 from security.users import ALICE, BOB, acting, seen
 
 
 @pytest.mark.usefixtures("be")
 @pytest.mark.parametrize("mistake", ["control", "swap", "replace"])
-def test_a_purge_after_a_restore_spares_the_other_array(stand_ins, mistake):
+@pytest.mark.parametrize("swaps_groups", [False, True])
+def test_a_purge_after_a_restore_spares_the_other_array(
+    stand_ins, monkeypatch, mistake, swaps_groups
+):
+    if swaps_groups:  # As a restore of over 4,000 arrays does.
+        monkeypatch.setattr(_placement, "_MERGED_WEIGHT", 0)
     with acting(stand_ins, ALICE) as alice:
         alice.create("run/u", 1)[:] = 1
         alice.create("run/v", 1)[:] = 2

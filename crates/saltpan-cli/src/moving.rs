@@ -60,8 +60,9 @@ pub fn renumber(RenumberArgs { config, new_key, addresses: given }: &RenumberArg
         node.address,
         config.display()
     );
-    // This turns down a node that runs, or another node's directory, before the key is touched.
+    // These turn down a node that runs, or another node's or user's directory, before the key is touched.
     saltpan_node::inspect(&node)?;
+    saltpan_node::check_may_change(&node)?;
     require_key_for(&node, &addresses, *new_key)?;
     saltpan_node::renumber(&node, &addresses)?;
     println!(

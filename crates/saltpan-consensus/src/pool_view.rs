@@ -36,6 +36,9 @@ pub(crate) struct PoolView {
     /// The nodes that join in this node's log, if it was stopped before it had saved any membership.
     #[serde(skip)]
     pub joined_in_log: BTreeSet<NodeId>,
+    /// The node has started with no record, and has not joined since. So it may have forgotten commits.
+    #[serde(default)]
+    pub is_blank: bool,
 }
 
 impl PoolView {

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_directory::Directory;
 use saltpan_proto::directory::{DrainMode, Membership, NodeState};
+use saltpan_proto::planted::Bug;
 use saltpan_proto::safety::Safety;
 use saltpan_proto::{NodeId, VOTERS};
 
@@ -58,6 +59,21 @@ pub(crate) fn electorate(directory: &Directory) -> Cow<'_, Membership> {
     membership
 }
 
+/// The members that could only fill a place, and whose memory is too small for that. One that has no copy
+/// yet must also have room for the directory to grow, or the vote would go to and fro.
+pub(crate) fn too_small(directory: &Directory, voter_set: &VoterSet) -> BTreeSet<NodeId> {
+    let (membership, footprint_bytes) = (directory.membership(), directory.footprint_bytes());
+    let lacks_room = |&node: &NodeId| {
+        let quarters = if voter_set.contains(node) { 4 } else { 3 };
+        footprint_bytes > directory.room_bytes_on(node) / 4 * quarters
+            || Bug::UnfilledVotes.is_planted()
+    };
+    let mut nodes =
+        BTreeSet::from_iter(membership.keepers().map(|(node, _)| node).filter(lacks_room));
+    membership.electable(None).for_each(|(node, _)| _ = nodes.remove(&node));
+    nodes
+}
+
 /// Says who votes, and who should. A node that is passed over for now because it has been silent is
 /// still wanted, so the votes do not look settled while they are crowded into the other domains.
 pub(crate) fn report_votes(
@@ -70,7 +86,11 @@ pub(crate) fn report_votes(
     let is_down =
         |node: &NodeId| membership.members.get(node).is_some_and(|it| it.state == NodeState::Down);
     let (lost, caught_up) = (&voter_set.all_voters().filter(is_down).collect(), &BTreeMap::new());
-    safety.wanted_voters = Observation { leader, voter_set, membership, lost, caught_up }.wanted();
+    let too_small = &too_small(directory, voter_set);
+    safety.wanted_voters =
+        Observation { leader, voter_set, membership, lost, too_small, caught_up }.wanted();
+    let is_up = |node: &&NodeId| membership.members[node].state == NodeState::Up;
+    safety.too_small_to_vote = too_small.iter().filter(is_up).count() as u32;
     // During a joint change, only a vote in both groups can be counted on.
     let counts = |node: &NodeId| voter_set.groups().all(|group| group.contains(node));
     safety.voters = voter_set.all_voters().filter(counts).collect();
@@ -83,6 +103,8 @@ pub(crate) struct Observation<'a> {
     pub membership: &'a Membership,
     /// Nodes that have been down or silent for too long to stay voters, or to become one.
     pub lost: &'a BTreeSet<NodeId>,
+    /// See [`too_small`].
+    pub too_small: &'a BTreeSet<NodeId>,
     /// Voters and learners that answer and have all but the newest entries, the leader among them, each
     /// with the index at which its log ends.
     pub caught_up: &'a BTreeMap<NodeId, u64>,
@@ -125,10 +147,13 @@ impl Observation<'_> {
     }
 
     /// The best voters: those that are fit, spread over the most domains, directory-only if possible,
-    /// and with the fewest moves.
+    /// and with the fewest moves. Those that are not electable only fill the places that are left.
     fn wanted(&self) -> BTreeSet<NodeId> {
-        let electable = self.membership.electable(None);
-        let ready = electable
+        let mut fillers = BTreeSet::from_iter(self.membership.keepers().map(|(node, _)| node));
+        self.membership.electable(None).for_each(|(node, _)| _ = fillers.remove(&node));
+        let ready = self
+            .membership
+            .keepers()
             .filter(|(node, it)| it.state == NodeState::Up || self.voter_set.voters.contains(node));
         let mut candidates: BTreeSet<NodeId> = ready.map(|(node, _)| node).collect();
         candidates.extend(
@@ -140,6 +165,7 @@ impl Observation<'_> {
             let best = candidates.iter().copied().min_by_key(|&node| {
                 let crowd = wanted.iter().filter(|&&other| self.share_domain(node, other)).count();
                 (
+                    fillers.contains(&node),
                     crowd,
                     !self.is_directory_only(node),
                     node != self.leader,
@@ -180,7 +206,8 @@ impl Observation<'_> {
 
     fn is_leaving(&self, node: NodeId) -> bool {
         let member = self.membership.members.get(&node);
-        member.is_some_and(|it| it.state == NodeState::Draining || it.keeps_nothing())
+        self.too_small.contains(&node)
+            || member.is_some_and(|it| it.state == NodeState::Draining || it.keeps_nothing())
     }
 
     fn is_prepared(&self, node: NodeId) -> bool {
@@ -212,13 +239,22 @@ mod tests {
 
     /// Takes steps until there are none, with every node that is not down catching up at once.
     fn settle(voter_set: &mut VoterSet, membership: &Membership) -> NodeId {
+        settle_without(voter_set, membership, &BTreeSet::new())
+    }
+
+    fn settle_without(
+        voter_set: &mut VoterSet,
+        membership: &Membership,
+        too_small: &BTreeSet<NodeId>,
+    ) -> NodeId {
         let is_down = |node: &NodeId| membership.members[node].state == NodeState::Down;
         let lost: BTreeSet<NodeId> = voter_set.voters.iter().copied().filter(is_down).collect();
         let mut leader = *voter_set.voters.difference(&lost).next().unwrap();
         for _ in 0..40 {
             let caught_up =
                 &voter_set.addresses.keys().copied().filter(|n| !is_down(n)).zip(0..).collect();
-            let observation = Observation { leader, voter_set, membership, lost: &lost, caught_up };
+            let observation =
+                Observation { leader, voter_set, membership, lost: &lost, too_small, caught_up };
             match observation.next_step() {
                 None => return leader,
                 Some(Step::HandOver(successor)) => leader = successor,
@@ -227,6 +263,39 @@ mod tests {
             assert!(voter_set.voters.len() <= VOTERS && voter_set.voters.contains(&leader));
         }
         panic!("the voter set never settles");
+    }
+
+    /// Nodes 0 to 4 only keep the directory, all in one rack, and the other four have a rack each.
+    fn dedicated_pool(down: &[u32]) -> Membership {
+        let member = |node: u32| Member {
+            address: String::new(),
+            domain: node.max(4).to_string(),
+            incarnation: Incarnation(1),
+            instance: 1,
+            state: if down.contains(&node) { NodeState::Down } else { NodeState::Up },
+            capacity_bytes: u64::from(node >= 5),
+            programs_only: Default::default(),
+        };
+        Membership {
+            members: (0..9).map(|it| (NodeId(it), member(it))).collect(),
+            ..Membership::default()
+        }
+    }
+
+    #[test]
+    fn opt7_storage_nodes_fill_the_places_of_lost_directory_only_nodes_while_the_directory_fits() {
+        let mut voter_set = VoterSet::alone(NodeId(0), "", 0);
+        let mut voters = |down: &[u32], too_small: &[u32]| {
+            let too_small = too_small.iter().copied().map(NodeId).collect();
+            settle_without(&mut voter_set, &dedicated_pool(down), &too_small);
+            Vec::from_iter(voter_set.voters.iter().map(|it| it.0))
+        };
+        assert_eq!(voters(&[2, 3, 4], &[5]), [0, 1, 6, 7, 8], "after a rebuild");
+        assert_eq!(voters(&[3, 4], &[5]), [0, 1, 2, 6, 7]);
+        assert_eq!(voters(&[3, 4], &[5, 6]), [0, 1, 2, 7, 8]);
+        assert_eq!(voters(&[3, 4], &[5, 6, 7, 8]), [0, 1, 2], "it has outgrown them all");
+        assert_eq!(voters(&[], &[]), [0, 1, 2, 3, 4]);
+        assert_eq!(voters(&[4], &[]), [0, 1, 2, 3, 5]);
     }
 
     proptest! {

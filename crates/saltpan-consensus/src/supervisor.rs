@@ -283,7 +283,7 @@ async fn hold_recovery_poll(shared: &Shared) -> Conditions {
 }
 
 /// Asks the voters, and every other node too if a recovery poll is called for. Also says whether a
-/// restart would rest on the operator's word alone.
+/// restart would rest on the operator's word alone, or on one disk.
 async fn take_round(
     shared: &Shared,
     live_quorum_since: &mut Option<Instant>,
@@ -316,7 +316,8 @@ async fn take_round(
             .or_else(|| poll.lacks_consent(consent.as_ref().map(|it| &it.lost)))
             .map_or(resume, Verdict::Wait),
     })?;
-    Some((verdict, consent.is_some_and(|it| !it.is_harmless) && poll.may_lack_commits()))
+    let rests_on_word = consent.is_some_and(|it| !it.is_harmless) && poll.may_lack_commits();
+    Some((verdict, rests_on_word || poll.rests_on_one_disk()))
 }
 
 /// Why logs that are enough to resume from must not be, since that could start a second history.

@@ -52,6 +52,7 @@ struct Outline {
     membership: Version,
     voter_addresses: BTreeSet<String>,
     known_addresses: usize,
+    is_blank: bool,
 }
 
 impl Outline {
@@ -61,6 +62,7 @@ impl Outline {
             membership: view.membership.changed,
             voter_addresses: view.voter_addresses(),
             known_addresses: view.addresses.len(),
+            is_blank: view.is_blank,
         }
     }
 }
@@ -119,7 +121,7 @@ fn file_of(generation: u64) -> usize {
 
 /// The newest intact record and its number; nothing and 0 if there is none.
 pub(crate) async fn load(disk: &dyn Disk, pool: PoolId) -> Result<(PoolView, u64), StoreError> {
-    let mut newest = (PoolView::default(), 0);
+    let mut newest = (PoolView { is_blank: true, ..PoolView::default() }, 0);
     for name in FILES {
         // The record is only ever a reason to wait, so one that cannot be read stops nothing.
         let bytes = read_if_present(disk, name).await.unwrap_or_default();
@@ -144,9 +146,12 @@ fn parse(file: &Bytes, pool: PoolId) -> Result<Option<(PoolView, u64)>, StoreErr
 
 /// Saves what the node learns, for as long as it runs.
 pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generation: u64) {
-    let summary =
-        |known: &PoolView| (known.committed, known.voter_set.since, known.membership.changed);
-    let (pool, mut saved) = (shared.config.pool, summary(&PoolView::default()));
+    let summary = |known: &PoolView| {
+        (known.committed, known.voter_set.since, known.membership.changed, known.is_blank)
+    };
+    let nothing =
+        summary(&PoolView { is_blank: shared.view.lock().is_blank, ..PoolView::default() });
+    let (pool, mut saved) = (shared.config.pool, nothing);
     // Made now, while there is room for them. Without it, saving is only less sure.
     let _ = make_files(&*disk).await;
     let mut files: [Option<SavedView>; 2] = [None, None];
@@ -157,14 +162,16 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
                 && let Ok(Some(tampering)) = view.file.tampering().await
             {
                 tracing::warn!("the record of the newest commit was {tampering}; writing it anew");
-                (saved, *file) = (summary(&PoolView::default()), None);
+                (saved, *file) = (nothing, None);
                 *shared.saved.lock() = saved.0;
                 *shared.saved_membership.lock() = saved.2;
             }
         }
         let next = generation + 1;
+        let has_joined = shared.with_claim(|claim| claim.has_joined());
         let (latest, write) = {
-            let view = shared.view.lock();
+            let mut view = shared.view.lock();
+            view.is_blank &= !has_joined;
             if summary(&view) == saved {
                 continue;
             }

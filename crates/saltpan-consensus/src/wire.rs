@@ -262,6 +262,9 @@ pub(crate) struct Report {
     pub membership: Option<Membership>,
     /// Where it calls the voters.
     pub voter_addresses: BTreeSet<String>,
+    /// Its commit watermark is not [blank](crate::pool_view::PoolView::is_blank).
+    #[serde(default)]
+    pub has_watermark: bool,
 }
 
 /// What a node's log amounts to. All zeros if it has none.

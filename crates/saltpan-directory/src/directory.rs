@@ -24,7 +24,7 @@ use crate::rules::names::Names;
 use crate::rules::protection::Protection;
 use crate::rules::shares::{Shares, Shortage, Unmet};
 use crate::rules::verdicts::Verdicts;
-use crate::series::SeriesTable;
+use crate::series::{BadChunks, SeriesTable};
 use crate::stores::Stores;
 use crate::usage::Cost;
 
@@ -60,6 +60,8 @@ pub struct Directory {
     pub(crate) stores: Stores,
     #[serde(default)]
     pub(crate) ages: Ages,
+    #[serde(default)]
+    pub(crate) bad_chunks: BadChunks,
     /// What the entry that is being applied has lacked, of the room that is kept for silent nodes.
     #[serde(skip)]
     pub(crate) shortages: Vec<Shortage>,
@@ -154,6 +156,11 @@ impl Directory {
         self.shares().footprint_bytes()
     }
 
+    /// The memory that a member would give it as a voter.
+    pub fn room_bytes_on(&self, node: NodeId) -> u64 {
+        self.nodes.records.get(&node).map_or(0, |record| record.directory_bytes)
+    }
+
     pub(crate) fn shares(&self) -> Shares<'_> {
         Shares {
             nodes: &self.nodes,
@@ -167,7 +174,7 @@ impl Directory {
     }
 
     pub(crate) fn losses(&self) -> Losses<'_> {
-        Losses { nodes: &self.nodes, arrays: &self.arrays, series: &self.series }
+        Losses { nodes: &self.nodes, arrays: &self.arrays, series: &self.series, bad_chunks: None }
     }
 
     pub(crate) fn verdicts(&self) -> Verdicts<'_> {
@@ -203,6 +210,7 @@ impl Directory {
             forced_after_term: self.forced_after_term,
             uncertain_versions: self.uncertain_versions.clone(),
             stores: self.stores.clone(),
+            bad_chunks: self.bad_chunks.clone(),
             shortages: Vec::new(),
             unmet: None,
         })
@@ -234,21 +242,9 @@ impl Directory {
         self.version = version;
         // Before the command, whose reply needs its own answers.
         self.outcomes.trim_answers(self.nodes.room_bytes);
-        let publishes = matches!(
-            command,
-            Command::Commit(_)
-                | Command::LockAndCommit { .. }
-                | Command::JointCommit(_)
-                | Command::Stage(_)
-                | Command::Publish { .. }
-                | Command::CommitRevised { .. }
-                | Command::PublishRevised { .. }
-                | Command::Remap(_)
-                | Command::Catalog { .. }
-                | Command::CatalogIf { .. }
-        );
+        let is_users = command.is_commit() || command.catalog_change().is_some();
+        let publishes = is_users || matches!(command, Command::Remap(_));
         let budget = StepBudget::new(allowance, if publishes { PUBLISHING } else { LOCKING });
-        let is_users = publishes && !matches!(command, Command::Remap(_));
         let stager =
             if let Command::Stage(stage) = &command { Some(stage.commit.txn) } else { None };
         let applied = self.dispatch(command, &budget);
@@ -351,6 +347,11 @@ impl Directory {
             Command::RecordStore { writer, seed } => self.record_store(writer, seed).map(done),
             Command::ForgetStore { writer, seed } => {
                 self.stores.forget(writer, seed);
+                Ok(Applied::Done)
+            }
+            Command::JudgeChunk { extent, bytes, is_bad } => {
+                self.bad_chunks
+                    .judge((extent, bytes), is_bad, |id| self.series.extent(id).is_some());
                 Ok(Applied::Done)
             }
             Command::Barrier => Ok(Applied::Done),

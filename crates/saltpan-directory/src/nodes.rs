@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use saltpan_proto::directory::{Member, Membership, NodeState, ProgramsOnly};
 use saltpan_proto::job::JobAttempt;
-use saltpan_proto::release::Release;
+use saltpan_proto::release::{Gate, Release};
 use saltpan_proto::{Incarnation, NodeId, TOLERATED_LOSSES, Version};
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +62,7 @@ pub(crate) struct Nodes {
     pub records: BTreeMap<NodeId, NodeRecord>,
     /// The least memory that any member which may have to vote would give the directory.
     pub room_bytes: u64,
-    /// The flash of all members together.
+    /// The flash of all members together, as far as it can be filled.
     pub flash_bytes: u64,
     /// The nodes that an operator holds, each with the time that is left.
     pub held_for_s: BTreeMap<NodeId, u32>,
@@ -187,9 +187,10 @@ impl Nodes {
     }
 
     pub fn total_flash_bytes(&self) -> u64 {
-        let members = self.membership.members.values();
-        let staying = members.filter(|member| member.is_storage_node());
-        staying.fold(0, |sum, member| sum.saturating_add(member.capacity_bytes))
+        match self.membership.format.allows(Gate::UsableFlash) {
+            true => self.membership.usable_flash_bytes(),
+            false => self.membership.offered_flash_bytes(),
+        }
     }
 
     pub fn liveness(&self) -> Liveness {

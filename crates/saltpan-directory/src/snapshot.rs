@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::{OrdMap, Vector};
-use saltpan_proto::{ArrayId, ArrayInfo, GroupInfo, SnapshotInfo, Version};
+use saltpan_proto::{Access, ArrayId, ArrayInfo, GroupInfo, SnapshotInfo, Version};
 use serde::{Deserialize, Serialize};
 
 /// It has the fields of [`SnapshotInfo`], and is stored as that would be.
@@ -20,11 +20,11 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    /// The id and the owner of the array or group that it was taken of. The root has none.
-    pub fn top(&self, prefix: &str) -> Option<(ArrayId, u32)> {
+    /// The id and the permissions of the array or group that it was taken of. The root has none.
+    pub fn top(&self, prefix: &str) -> Option<(ArrayId, Access)> {
         let group = self.groups.front().filter(|it| it.name == prefix);
-        let array = || self.arrays.named(prefix).map(|it| (it.id, it.access.owner));
-        group.map(|it| (it.id, it.access.owner)).or_else(array)
+        let array = || self.arrays.named(prefix).map(|it| (it.id, it.access));
+        group.map(|it| (it.id, it.access)).or_else(array)
     }
 }
 

@@ -33,7 +33,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::calls::{Backoff, unexpected, unpack};
 use crate::external::StagingHandler;
 use crate::maintenance::collect_stores::collect_for_ever;
-use crate::maintenance::drain_room;
+use crate::maintenance::{absences, drain_room};
 use crate::membership::{Issued, Job, dial_back, keep_lease, links, refresh_membership};
 use crate::node::{DIRECTORY_TIMEOUT, Node};
 use crate::programs::Programs;
@@ -708,6 +708,8 @@ impl Engine {
     pub async fn hold(&self, user: &User, nodes: Vec<NodeId>, for_s: u32) -> Result<()> {
         if !user.operator {
             return Err(Error::permission_denied("only an operator may hold back repair"));
+        } else if for_s > 0 {
+            absences::check_hold(&self.0, &nodes).await?;
         }
         self.change_member(Command::Hold { nodes, for_s, user: user.clone() }).await
     }

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use saltpan_client::{Access, ArrayInfo, Listing};
-use saltpan_proto::{Mover, Placement};
+use saltpan_proto::{ArrayId, Mover, Placement, Usurper};
 
 use crate::paths::parent;
 
@@ -19,15 +19,12 @@ pub struct Placed {
 }
 
 impl Placed {
-    /// `lineage` has its own placement, and then those of the groups above it, outwards. A group's move
-    /// counts only for what was under it by then.
+    /// `lineage` is as for [`Placement::movers`].
     pub fn new(access: Access, lineage: impl IntoIterator<Item = Placement>) -> Self {
-        let mut under_since = Default::default();
-        let moves = lineage.into_iter().filter_map(|Placement { at, mover }| {
-            under_since = at.max(under_since);
-            mover.filter(|it| at == under_since && it.uid != own_uid())
-        });
-        Self { access, movers: moves.collect() }
+        Self {
+            access,
+            movers: Placement::movers(lineage).filter(|it| it.uid != own_uid()).collect(),
+        }
     }
 
     /// One of them who may not read it.
@@ -35,9 +32,9 @@ impl Placed {
         self.movers.iter().find(|it| !it.may_read(self.access)).map(|it| it.uid)
     }
 
-    /// One of them who could not have overwritten what had the name before.
-    pub(crate) fn usurper(&self, earlier: Access) -> Option<u32> {
-        self.movers.iter().find(|it| !it.may_overwrite(earlier)).map(|it| it.uid)
+    /// Who has taken the name from the `earlier` array or group, if this one has the id `own_id`.
+    pub(crate) fn usurper(&self, own_id: ArrayId, earlier: (ArrayId, Access)) -> Option<Usurper> {
+        Usurper::of(own_uid(), earlier, (own_id, self.access), self.movers.iter().copied())
     }
 
     /// Whether its dimensions or attributes may bring in an array that was not asked for. Whoever can

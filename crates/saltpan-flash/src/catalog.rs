@@ -9,7 +9,7 @@ use saltpan_runtime::{Counter, Metrics};
 
 use crate::checksum_cache::SumCache;
 use crate::config::StoreConfig;
-use crate::drives::{DriveId, Drives, IO_ERROR_GRACE};
+use crate::drives::{DriveId, Drives, Health, IO_ERROR_GRACE};
 use crate::quarantine::{Backoff, Quarantine};
 use crate::record::{EMPTY, PackedKey, Record};
 use crate::slab::{Class, Slab, SlabId, SlabSet, SlotId};
@@ -249,7 +249,16 @@ impl Catalog {
 
     /// Likewise for every slab of a drive.
     pub fn lose_drive(&mut self, drive: DriveId, now: Duration) {
-        self.slabs_left_on(drive).into_iter().for_each(|slab| self.lose_slab(slab, now));
+        for slab in self.slabs_left_on(drive) {
+            self.lose_slab(slab, now);
+            self.slab(slab).may_return = true;
+        }
+    }
+
+    /// Whether a slab was lost with a drive that works again, and has yet to be taken back.
+    pub fn is_returning(&self, id: SlabId) -> bool {
+        self.drives.health(id.set.drive) == Health::Working
+            && self.slabs.get(&id).is_some_and(|slab| slab.may_return)
     }
 
     /// Quarantines every shard of a drive. Each counts again once it has been read whole.

@@ -9,13 +9,14 @@ use futures::{StreamExt, stream};
 use saltpan_proto::directory::SLOW_FLASH_LATENCY;
 use saltpan_runtime::{Buffer, File, Tampering};
 
+use crate::config::Durability;
 use crate::drives::{DriveId, Health, IO_ERROR_GRACE};
 use crate::error::{Result, StoreError};
 use crate::quarantine::{Backoff, Round};
 use crate::reader::Held;
 use crate::shared::{Drive, Shared};
 use crate::slab::{SlabId, SlotId};
-use crate::{recover, rewriter};
+use crate::{flusher, recover, rewriter};
 
 const TICK: Duration = Duration::from_millis(500);
 const READ_EVERY_TICKS: u64 = 10;
@@ -70,9 +71,50 @@ pub async fn retry_failures(shared: Weak<Shared>, drive: DriveId) {
         }
         let Some(shared) = shared.upgrade() else { return };
         let round = Round { now: shared.host.now(), drive, number, tries_all };
-        tries_all = recover::retry(&shared, round).await | recheck_suspects(&shared, round).await;
+        tries_all = take_slabs_back(&shared, drive).await
+            | recover::retry(&shared, round).await
+            | recheck_suspects(&shared, round).await;
         close_lost_slabs(&shared, drive).await;
     }
+}
+
+/// Uses the slabs of a drive that works again as before, so that their shards count once they have been read
+/// whole. To copy them would need as much flash again. Returns whether any has been taken back.
+async fn take_slabs_back(shared: &Arc<Shared>, drive: DriveId) -> bool {
+    let returning = {
+        let catalog = shared.catalog.lock();
+        let slabs = catalog.slabs.iter().filter(|(id, _)| id.set.drive == drive);
+        Vec::from_iter(
+            slabs.filter(|it| catalog.is_returning(*it.0)).map(|(&id, it)| (id, it.file.clone())),
+        )
+    };
+    let mut has_any = false;
+    // Only this task closes lost slabs, so each is still there.
+    for (id, file) in returning {
+        let is_same_file =
+            file.tampering().await.is_ok_and(|it| !it.is_some_and(Tampering::is_loss));
+        if !is_same_file {
+            shared.catalog.lock().slab(id).may_return = false;
+            continue;
+        }
+        // Slots have been freed with no flush, and their pages must not be used while flash lists them.
+        let flush = {
+            let mut catalog = shared.catalog.lock();
+            let slab = catalog.slab(id);
+            (slab.is_linked, slab.failed_flushes) = (false, slab.failed_flushes + 1);
+            slab.table.mark_all_dirty();
+            flusher::request(shared, id, slab, Durability::Synced)
+        };
+        let is_flushed = flush.await.is_ok();
+        let mut catalog = shared.catalog.lock();
+        if !is_flushed {
+            catalog.slab(id).may_return = false;
+        } else if catalog.is_returning(id) && !catalog.slab(id).table.is_dirty() {
+            let slab = catalog.slab(id);
+            (slab.is_lost, slab.may_return, has_any) = (false, false, true);
+        }
+    }
+    has_any
 }
 
 /// Returns whether any of them has been cleared.
@@ -95,11 +137,11 @@ async fn recheck(shared: &Arc<Shared>, id: SlotId) -> Result<()> {
     let Some(held) = Held::find(shared, |it| it.quarantine.is_suspect(id).then_some(id)) else {
         return Ok(());
     };
-    if shared.catalog.lock().slab(id.slab).is_lost {
-        rewriter::rewrite(shared, &held).await
-    } else {
-        held.verify().await
-    }
+    let must_move = {
+        let mut catalog = shared.catalog.lock();
+        catalog.slab(id.slab).is_lost && !catalog.is_returning(id.slab)
+    };
+    if must_move { rewriter::rewrite(shared, &held).await } else { held.verify().await }
 }
 
 async fn close_lost_slabs(shared: &Shared, drive: DriveId) {

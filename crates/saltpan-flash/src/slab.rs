@@ -110,8 +110,10 @@ pub struct Slab {
     /// Whether the file's name is known to be durable.
     pub is_linked: bool,
     pub failed_flushes: u64,
-    /// Its file was deleted, replaced or truncated. It is only read, and closed once it is empty.
+    /// Its file was deleted, replaced or truncated, or its drive has failed. It is only read, and closed once it is empty.
     pub is_lost: bool,
+    /// It is lost only because its drive has failed, so it may be taken back if that works again.
+    pub may_return: bool,
 }
 
 impl Slab {
@@ -130,6 +132,7 @@ impl Slab {
             is_linked: false,
             failed_flushes: 0,
             is_lost: false,
+            may_return: false,
         }
     }
 

@@ -30,7 +30,7 @@ pub use daemon::{PortInUse, STOP_WITHIN, run};
 pub use dirs::Dirs;
 pub use drives::Drives;
 
-pub use offline::{address_record, found, inspect, rebuild, renumber};
+pub use offline::{address_record, check_may_change, found, inspect, rebuild, renumber};
 pub use saltpan_consensus::{Addresses, DuplicateNode, Inspection};
 pub use socket::{Presence, presence};
 pub use upgrade::Upgrade;

@@ -1,8 +1,11 @@
 //! What is done to a stopped node's copy of the range directory.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use rustix::process::geteuid;
 use saltpan_consensus::{AddressRecord, Addresses, Inspection, Rebuilt};
 use saltpan_flash::DirectDisk;
 use saltpan_runtime::{Disk, Metrics};
@@ -54,6 +57,27 @@ pub fn renumber(config: &Config, addresses: &Addresses) -> Result<()> {
     })
 }
 
+/// Fails unless the node could open the files that this process would make beside its directory.
+pub fn check_may_change(config: &Config) -> Result<()> {
+    let replica = config.dir.first().join(REPLICA);
+    match replica.try_exists()? {
+        true => {
+            check_is_own(&replica).with_context(|| format!("cannot change {}", replica.display()))
+        }
+        false => Ok(()),
+    }
+}
+
+/// Fails if a folder is another user's.
+pub(crate) fn check_is_own(folder: &Path) -> Result<()> {
+    let owner = std::fs::metadata(folder)?.uid();
+    anyhow::ensure!(
+        owner == geteuid().as_raw(),
+        "it belongs to user {owner}, who could not open the new files; run this as that user"
+    );
+    Ok(())
+}
+
 fn runtime() -> std::io::Result<Runtime> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()
 }
@@ -62,6 +86,7 @@ fn with_replica<T>(
     config: &Config,
     work: impl AsyncFnOnce(Arc<dyn Disk>, &saltpan_consensus::Config) -> saltpan_proto::Result<T>,
 ) -> Result<T> {
+    check_may_change(config)?;
     let key = config.load_key()?;
     let dir = FlashDir::claim(config.dir.first(), key.pool_id(), config.id)?;
     run(&dir, &config.consensus(&key), work)

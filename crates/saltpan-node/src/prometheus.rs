@@ -171,6 +171,12 @@ impl Page {
             ),
             ("pool_lost_bytes", "Bytes that cannot be read", status.lost_bytes),
             ("pool_stored_bytes", "Written bytes of every array", status.stored_bytes),
+            ("pool_held_bytes", "Shard bytes on all nodes", status.held_bytes.values().sum()),
+            (
+                "pool_usable_flash_bytes",
+                "Flash that the failure domains let shards fill",
+                status.safety.usable_flash_bytes,
+            ),
             ("pool_arrays", "Arrays", status.arrays),
             ("pool_extents", "Extents", status.extents),
             ("pool_map_entries", "Entries in the maps of arrays", status.map_entries),

@@ -3,12 +3,11 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::geteuid;
 use saltpan_proto::{NodeId, PoolId};
 use saltpan_runtime::{Disk, Metrics};
 use saltpan_upgrade::{Checkpoint, Evidence, Format, Mark, Plan, Replica, Stage};
@@ -17,6 +16,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::config::Config;
 use crate::flash_dir::{FlashDir, REPLICA};
 use crate::mark;
+use crate::offline::check_is_own;
 
 /// An upgrade that has changed nothing yet. It holds its nodes' directories.
 pub struct Upgrade {
@@ -162,11 +162,7 @@ fn has_files(path: &Path) -> bool {
 
 impl Marked {
     fn into_replica(self) -> Result<Replica<Self>> {
-        let owner = fs::metadata(self.dir.path())?.uid();
-        ensure!(
-            owner == geteuid().as_raw(),
-            "it belongs to user {owner}, who could not open the new files; run this as that user"
-        );
+        check_is_own(self.dir.path())?;
         if let Stage::Old(format) = self.stage {
             ensure!(
                 !self.has_kept(format) || has_files(&self.dir.path().join(REPLICA)),

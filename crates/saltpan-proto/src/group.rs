@@ -48,6 +48,48 @@ impl Mover {
     }
 }
 
+impl Placement {
+    /// The users whose moves gave an array or a group its name. `lineage` has its own placement, and then
+    /// those of the groups above it, outwards. A group's move counts only for what was under it by then.
+    pub fn movers(lineage: impl IntoIterator<Item = Self>) -> impl Iterator<Item = Mover> {
+        let mut under_since = Version::default();
+        lineage.into_iter().filter_map(move |Self { at, mover }| {
+            under_since = at.max(under_since);
+            mover.filter(|_| at == under_since)
+        })
+    }
+}
+
+/// A user who has taken a name that had become free, as anyone can.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Usurper {
+    /// With an array or a group of their own.
+    Owner(u32),
+    /// By moving another user's there.
+    Mover(u32),
+}
+
+impl Usurper {
+    /// `None` if a name that user `follower` follows still stands for the same dataset: it has the same id as
+    /// `earlier`, or has that owner or the follower and was put there by users who could have overwritten it.
+    pub fn of(
+        follower: u32,
+        (earlier_id, earlier): (ArrayId, Access),
+        (id, access): (ArrayId, Access),
+        movers: impl IntoIterator<Item = Mover>,
+    ) -> Option<Self> {
+        if id == earlier_id {
+            return None;
+        } else if ![earlier.owner, follower].contains(&access.owner) {
+            return Some(Self::Owner(access.owner));
+        }
+        let mut movers = movers.into_iter();
+        movers
+            .find(|it| it.uid != follower && !it.may_overwrite(earlier))
+            .map(|it| Self::Mover(it.uid))
+    }
+}
+
 /// A group at one version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupInfo {

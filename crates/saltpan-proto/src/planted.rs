@@ -51,6 +51,10 @@ pub enum Bug {
     TrustedLeases,
     /// A batch is published although its staged extents have lost holders.
     TrustedStaging,
+    /// Only directory-only nodes vote, even while too few of them are up.
+    UnfilledVotes,
+    /// Three logs are believed after a power cut, although the other two voters have none.
+    TrustedThirdLog,
 }
 
 #[cfg(feature = "planted")]

@@ -46,6 +46,14 @@ pub enum Gate {
     Receipts,
     /// The outcome of a staged part becomes a refusal when its batch is refused.
     RefusedParts,
+    /// For [`Query::NeededFrom`](crate::directory::Query::NeededFrom), by which a hold is checked.
+    HoldCheck,
+    /// Users' shares are of the flash that the failure domains let stripes use.
+    UsableFlash,
+    /// A schedule keeps the last sound snapshot of an array, and follows no name that a stranger has moved.
+    SoundSchedules,
+    /// For [`Command::JudgeChunk`](crate::directory::Command::JudgeChunk), and the query for those chunks.
+    BadChunks,
     /// For [`Upgrade::Planted`].
     #[cfg(feature = "planted")]
     Planted,

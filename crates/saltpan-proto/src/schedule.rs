@@ -83,7 +83,8 @@ pub struct ScheduleInfo {
     pub kept: u32,
     /// The newest of them.
     pub newest: Option<String>,
-    /// The oldest, if there are too many and one has been taken under its present terms.
+    /// The oldest, if there are too many and one has been taken under its present terms. The last that
+    /// still has bytes which the newest has lost is neither counted nor deleted.
     pub surplus: Option<String>,
     /// Why its last attempt failed, if it did.
     pub failure: Option<Failure>,

@@ -201,6 +201,9 @@ pub struct DirectoryStatus {
     /// The release with which each member last joined.
     #[serde(default)]
     pub releases: BTreeMap<NodeId, Release>,
+    /// How many chunks of the pool's own stores reads have found damaged or gone. Their bytes count as lost.
+    #[serde(default)]
+    pub bad_chunks: u64,
 }
 
 /// A Unix group's quota, and how much of it is used.

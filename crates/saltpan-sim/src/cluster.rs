@@ -73,15 +73,18 @@ pub struct Cluster {
     programs: Programs,
     /// Nodes whose disks were damaged while they were stopped.
     pub unscrubbed: Mutex<BTreeSet<usize>>,
+    /// How often each node has been started.
+    pub starts: Mutex<Vec<u64>>,
     /// Nodes that have ever had a clone.
-    cloned: Mutex<BTreeSet<usize>>,
+    pub cloned: Mutex<BTreeSet<usize>>,
     history: Mutex<History>,
     /// In the order of `Array::ALL`. Programs start once it is set.
     pub arrays: watch::Sender<Option<Vec<ArrayId>>>,
     /// The transaction that last began its end call.
     pub committing: watch::Sender<Option<TxnId>>,
     pub is_winding_down: AtomicBool,
-    /// An operator has given some node up, so the user expects to be stopped, and accepts that at once.
+    /// An operator has given some node up, or two of only five have come back wrong from a power cut. So
+    /// the user expects to be stopped, and accepts that at once.
     pub accepts_recoveries: AtomicBool,
     /// The founder has yet to start, and to be told that it may.
     is_new: AtomicBool,
@@ -124,6 +127,7 @@ impl Cluster {
             network: FakeNetwork::new(world),
             processes: Mutex::new(disks.iter().map(|_| None).collect()),
             domains: Mutex::new((0..scenario.nodes).map(|it| it % scenario.domains).collect()),
+            starts: Mutex::new(vec![0; scenario.nodes]),
             programs,
             disks,
             archives: (scenario.has_archives)
@@ -166,6 +170,7 @@ impl Cluster {
         let mut processes = self.processes.lock();
         if processes[number].is_none() {
             tracing::info!(target: "sim", "node {number} starts");
+            self.starts.lock()[number] += 1;
             let host = self.world.boot();
             processes[number] = Some(Process { host: host.clone(), node: None });
             let span = tracing::error_span!(parent: None, "node", number);

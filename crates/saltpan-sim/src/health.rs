@@ -12,7 +12,7 @@ use crate::arrays::Array;
 use crate::cluster::{Cluster, operator};
 use crate::operator::{keep_doubts, resume_whole_pool};
 use crate::scenario::Scenario;
-use crate::{Promise, Violation};
+use crate::{Promise, Violation, protection};
 
 const WITHIN: Duration = Duration::from_secs(90);
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -60,7 +60,24 @@ pub async fn await_protection(cluster: &Cluster, rng: &SeededRng) -> Result<Dura
             Ok(())
         }
     };
-    Ok(eventually(Promise::Protected, look).await?.saturating_sub(LOOK_EVERY * (GOOD_LOOKS - 1)))
+    let took = eventually(Promise::Protected, look).await?;
+    if cluster.scenario.has_random_roles {
+        check_holdings(cluster, rng).await?;
+    }
+    Ok(took.saturating_sub(LOOK_EVERY * (GOOD_LOOKS - 1)))
+}
+
+/// An extent that is overwritten or moved during a look seems exposed, so it must seem so twice.
+async fn check_holdings(cluster: &Cluster, rng: &SeededRng) -> Result<(), Violation> {
+    let first = protection::find_exposed(cluster).await.unwrap_or_default();
+    cluster.history().count("looks at what a healthy pool holds", 1);
+    for extent in protection::find_exposed(cluster).await.unwrap_or_default() {
+        if first.contains(&extent) && find_fault(cluster, rng).await.is_ok() {
+            return Promise::Protected
+                .broken(format!("the pool is well, and lacks shards of {extent:?}"));
+        }
+    }
+    Ok(())
 }
 
 /// Waits until no byte is lost, other than of the scratch array.

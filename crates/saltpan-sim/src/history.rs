@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use saltpan_proto::{ArrayId, Committed, Error, ErrorKind, Outcome, Result, TxnId, Version};
+use saltpan_proto::{
+    ArrayId, Committed, Error, ErrorKind, Outcome, Result, SeriesId, TxnId, Version,
+};
 
 use crate::arrays::{Array, Tile};
 use crate::{Promise, Violation};
@@ -37,6 +39,8 @@ pub struct History {
     pub wrong_clones: Vec<String>,
     /// Each program that makes clones holds it while it runs.
     pub cloners: Arc<()>,
+    /// The series that the parts of each open batch have staged.
+    pub staged_series: BTreeMap<TxnId, BTreeSet<SeriesId>>,
     /// The folders of the stores that the archives had whenever a forced recovery was accepted.
     pub stores_at_recovery: BTreeSet<String>,
     /// The folders of the stores that have been opened.

@@ -1,5 +1,5 @@
 //! The end of some runs: a commit is confirmed, every record of it is lost, and an operator forces the
-//! directory to go on. No node can know of that commit, so no read may be answered until the user has
+//! directory to go on, or in a pool of five it goes on by itself. No node can know of that commit, so no read may be answered until the user has
 //! accepted the loss. The checker finds any that was, since it lacks the commit.
 
 use std::sync::Arc;
@@ -27,12 +27,11 @@ pub async fn run(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<(), Violatio
     cluster.excuse(Excuse::Outage);
     let voters = cluster.running().into_iter().filter(|node| node.control.role().voter);
     let mut voters = Vec::from_iter(voters.map(|node| node.number));
+    if cluster.scenario.has_random_roles {
+        return hide_behind_one_disk(cluster, rng, voters).await;
+    }
     let images = Vec::from_iter(cluster.disks.iter().map(|disk| disk.copy()));
-    let write = async || match perform(cluster, rng, Purpose::Write).await {
-        Some(Ok(())) => Ok(()),
-        other => Err(format!("the last write gives {other:?}")),
-    };
-    eventually(Promise::Progress, write).await?;
+    write(cluster, rng).await?;
 
     cluster.cut_all_power();
     cluster.disks.iter().zip(&images).for_each(|(disk, image)| disk.roll_back(image));
@@ -62,13 +61,49 @@ pub async fn run(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<(), Violatio
     };
     eventually(Promise::Progress, force).await?;
     sleep(Duration::from_secs(1)).await;
+    expect_stop(cluster, rng, if is_rebuilt { "a rebuild" } else { "a resume" }).await
+}
+
+/// Three voters confirm the commit. After a power cut two of them are empty, and the third has an old disk.
+async fn hide_behind_one_disk(
+    cluster: &Arc<Cluster>,
+    rng: &SeededRng,
+    mut voters: Vec<usize>,
+) -> Result<(), Violation> {
+    voters.sort_by_cached_key(|_| rng.bits());
+    let [behind @ .., empty_a, empty_b, old] = &voters[..] else { return Ok(()) };
+    let image = cluster.disks[*old].copy();
+    behind.iter().for_each(|&node| cluster.kill(node));
+    write(cluster, rng).await?;
+
+    cluster.cut_all_power();
+    tracing::info!(target: "sim", "node {old} goes back, and {empty_a} and {empty_b} are emptied");
+    cluster.excuse(Excuse::Ruin);
+    cluster.disks[*old].roll_back(&image);
+    [*empty_a, *empty_b].into_iter().for_each(|node| cluster.disks[node].wipe());
+    cluster.numbers().for_each(|node| cluster.start(node));
+    expect_stop(cluster, rng, "a power cut").await
+}
+
+async fn write(cluster: &Arc<Cluster>, rng: &SeededRng) -> Result<(), Violation> {
+    let write = async || match perform(cluster, rng, Purpose::Write).await {
+        Some(Ok(())) => Ok(()),
+        other => Err(format!("the last write gives {other:?}")),
+    };
+    eventually(Promise::Progress, write).await.map(drop)
+}
+
+async fn expect_stop(
+    cluster: &Arc<Cluster>,
+    rng: &SeededRng,
+    after: &str,
+) -> Result<(), Violation> {
     let is_stopped = async || match perform(cluster, rng, Purpose::Read).await {
         Some(Err(error)) if error.reason == Some(Reason::InDoubt) => Ok(()),
-        other => Err(format!("a read after a forced recovery gives {other:?}")),
+        other => Err(format!("a read after {after} gives {other:?}")),
     };
     eventually(Promise::Loud, is_stopped).await?;
-    let how = if is_rebuilt { "rebuild" } else { "resume" };
-    cluster.history().count(format!("reads that were stopped after a {how}"), 1);
+    cluster.history().count(format!("reads that were stopped after {after}"), 1);
     Ok(())
 }
 

@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::arrays::{Array, Purpose, Slice, Tile};
 use crate::cluster::{Cluster, Node, operator};
 use crate::history::{Begun, Moment, Seen, Step, Txn};
+use crate::protection;
 use crate::revisions;
 use crate::script::{Action, Ending, Script, draw_bytes, draw_part};
 
@@ -333,10 +334,14 @@ impl Program {
         let revision =
             revisions::of(record.index, &self.cluster.history().transactions[record.index]);
         let revision = revision.filter(|_| self.cluster.scenario.has_revisions);
+        let stopped = protection::Stopped::now(&self.cluster);
         let result = txn.commit_revised(revision, COMMIT_WITHIN).await;
         tracing::debug!(target: "sim", "{} ended with {result:?}", txn.id());
         record.note(|txn, now| txn.commit_returned = Some((now, result.clone())));
-        result.map(|_| crate::protection::check(&self.cluster, txn))
+        let (version, dead) = (result?.version, stopped.still(&self.cluster));
+        protection::check(&self.cluster, txn, self.batch.map(|it| it.id), &dead);
+        protection::check_batch(&self.cluster, &self.node, (txn.id(), version), &dead).await;
+        Ok(())
     }
 }
 

@@ -60,6 +60,8 @@ pub const FIRST_SHARING_SEED: u64 = 13_000_000;
 pub const FIRST_ARCHIVE_SEED: u64 = 14_000_000;
 /// A million seeds from this one have nodes that only run programs, and fail besides those that the pool tolerates.
 pub const FIRST_PROGRAMS_ONLY_SEED: u64 = 16_000_000;
+/// A million seeds from this one draw their nodes' roles and racks, and have all that the pool holds checked.
+pub const FIRST_ROLE_SEED: u64 = 17_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -119,6 +121,8 @@ pub struct Scenario {
     pub has_resumes: bool,
     /// Whether the run ends with a forced recovery from disks that lack a confirmed commit.
     pub loses_a_commit: bool,
+    /// Whether roles and racks are drawn, and nodes are often lost for good.
+    pub has_random_roles: bool,
     pub has_reboots: bool,
     /// Whether most of its faults leave a node running, but slow or not to be dialled.
     pub has_slow_nodes: bool,
@@ -177,6 +181,7 @@ impl Scenario {
             has_revisions: (FIRST_REVISION_SEED..2 * FIRST_REVISION_SEED).contains(&seed),
             has_histories: seed >= FIRST_HISTORY_SEED && nodes >= 5,
             has_reboots: seed / 1_000_000 == FIRST_REBOOT_SEED / 1_000_000,
+            has_random_roles: seed / 1_000_000 == FIRST_ROLE_SEED / 1_000_000,
             has_resumes: seed >= FIRST_RESUME_SEED,
             loses_a_commit: seed / 1_000_000 == FIRST_LOST_COMMIT_SEED / 1_000_000
                 && nodes >= VOTERS,
@@ -191,6 +196,8 @@ impl Scenario {
         };
         if seed < FIRST_LOCAL_LAYOUT_SEED {
             drawn
+        } else if drawn.has_random_roles {
+            drawn.with_local_layout(rng).with_random_roles(rng)
         } else if drawn.has_archives {
             drawn.with_local_layout(rng).with_archives(rng)
         } else if seed / 1_000_000 == FIRST_DIRECTORY_ONLY_SEED / 1_000_000 {
@@ -227,6 +234,18 @@ impl Scenario {
             has_large_snapshots: self.has_rarities,
             ..self
         }
+    }
+
+    /// One in four is a plain pool of five, which has no node besides the voters to remember a commit.
+    fn with_random_roles(self, rng: &SeededRng) -> Self {
+        let base = Self { has_batches: true, has_clones: false, ends_in_ruin: false, ..self };
+        if rng.percent(25) {
+            return Self { nodes: VOTERS, domains: VOTERS, loses_a_commit: true, ..base };
+        }
+        let (directory_only, programs_only) = ([0, 2, 5, 5, 6][rng.index(5)], 1..1 + rng.index(2));
+        let nodes = 7 + rng.index(3) + directory_only + programs_only.len();
+        let domains = [nodes, nodes, 6, 2][rng.index(4)];
+        Self { nodes, domains, directory_only, programs_only, ..base }
     }
 
     /// They come first but for the founder, since the first nodes run the sweeps.
@@ -301,9 +320,13 @@ impl Scenario {
 
     /// Whether five holders and five nodes that may vote are left, after any two are lost for good.
     pub fn has_two_to_spare(&self) -> bool {
-        let electable = if self.directory_only < VOTERS { self.nodes } else { self.directory_only };
         let keep_nothing = self.programs_only.len() + usize::from(self.convert.is_some());
-        self.storing().min(electable) >= VOTERS + 2 + keep_nothing
+        self.storing() >= VOTERS + 2 + keep_nothing
+    }
+
+    /// Whether a node that has no vote may record a commit.
+    pub fn has_witness(&self) -> bool {
+        self.nodes - self.programs_only.len() - usize::from(self.convert.is_some()) > VOTERS
     }
 
     /// How many times as long as in a small pool a node rests after a pulse that has committed.

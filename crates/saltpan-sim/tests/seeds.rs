@@ -9,9 +9,9 @@ use saltpan_sim::{
     FIRST_DIRECTORY_ONLY_SEED, FIRST_DOMAIN_SEED, FIRST_FILE_FAULT_SEED, FIRST_HALO_SEED,
     FIRST_HISTORY_SEED, FIRST_HUNG_FLASH_SEED, FIRST_LOCAL_LAYOUT_SEED, FIRST_LOST_COMMIT_SEED,
     FIRST_PROGRAMS_ONLY_SEED, FIRST_RANK_SEED, FIRST_REBOOT_SEED, FIRST_RESUME_SEED,
-    FIRST_REVISION_SEED, FIRST_REVOCATION_SEED, FIRST_SHARING_SEED, FIRST_SLOW_NODE_SEED,
-    FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED, FIRST_WIDE_SEED, Promise, Report,
-    Summary, run, run_with,
+    FIRST_REVISION_SEED, FIRST_REVOCATION_SEED, FIRST_ROLE_SEED, FIRST_SHARING_SEED,
+    FIRST_SLOW_NODE_SEED, FIRST_STEP_SEED, FIRST_SURVIVOR_SEED, FIRST_UNSAVED_SEED,
+    FIRST_WIDE_SEED, Promise, Report, Summary, run, run_with,
 };
 
 /// Every seed that has ever failed. `journal/simulation-bugs.md` says what each one found.
@@ -332,6 +332,18 @@ fn every_promise_holds_when_some_nodes_only_keep_the_directory() {
 }
 
 #[test]
+fn two_more_losses_leave_a_quorum_and_every_byte_whatever_the_roles_and_racks() {
+    let summary = run_all((FIRST_ROLE_SEED..).take(24), threads(), run);
+    assert_all_pass(&summary);
+    let paths = [
+        "batches confirmed beside a dead node",
+        "faults: LoseForGood",
+        "reads that were stopped after a power cut",
+    ];
+    assert_eq!(paths.map(|path| summary.counts().get(path) > Some(&0)), [true; 3]);
+}
+
+#[test]
 fn every_promise_holds_when_some_nodes_only_run_programs() {
     let summary = run_all((FIRST_PROGRAMS_ONLY_SEED..).take(16), threads(), run);
     assert_all_pass(&summary);
@@ -393,6 +405,9 @@ fn assert_caught(bug: Bug, promise: Promise) {
         Bug::NoReadIndex | Bug::LateBegin | Bug::SharedLoss | Bug::SharedOutcome => FIRST_HALO_SEED,
         Bug::SwapOverWrites | Bug::TrustedArchive | Bug::EarlyStoreDeletion => FIRST_ARCHIVE_SEED,
         Bug::StaleRights | Bug::NoLeaseCheck | Bug::EarlyWatermark => FIRST_REVOCATION_SEED,
+        Bug::TrustedLeases | Bug::TrustedStaging | Bug::UnfilledVotes | Bug::TrustedThirdLog => {
+            FIRST_ROLE_SEED
+        }
         _ => 0,
     };
     let caught = OnceLock::new();
@@ -491,4 +506,19 @@ fn an_archived_chunk_that_is_believed_without_its_checksum_is_caught() {
 #[test]
 fn deleting_a_store_that_is_mapped_is_caught() {
     assert_caught(Bug::EarlyStoreDeletion, Promise::Saved);
+}
+
+#[test]
+fn counting_a_holder_that_died_before_the_end_call_is_caught() {
+    assert_caught(Bug::TrustedLeases, Promise::Saved);
+}
+
+#[test]
+fn publishing_a_batch_that_has_lost_a_holder_is_caught() {
+    assert_caught(Bug::TrustedStaging, Promise::Saved);
+}
+
+#[test]
+fn a_commit_that_one_old_disk_hides_is_caught() {
+    assert_caught(Bug::TrustedThirdLog, Promise::Visible);
 }

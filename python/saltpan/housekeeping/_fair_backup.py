@@ -28,6 +28,11 @@ def written_by_owner(info: ArrayInfo) -> int:
     return info.written_bytes - info.external_bytes + info.archived_bytes
 
 
+def _paid_for(info: ArrayInfo) -> int:
+    """The bytes that count towards its owner's quota."""
+    return max(0, info.written_bytes - info.external_bytes - info.shared_bytes)
+
+
 def save_all(
     arrays: Sequence[Array], save: Save, folder: Path, *, manifest_bytes: int, is_named: bool
 ) -> tuple[dict[str, Stored], dict[str, str], RangeLost | None]:
@@ -39,8 +44,8 @@ def save_all(
     infos = [each._describe() for each in arrays]
     allowed_bytes = Counter(dict.fromkeys({each.owner for each in infos}, UNWRITTEN_BYTES))
     own_bytes = [written_by_owner(it) for it in infos]
-    for info, own in zip(infos, own_bytes, strict=True):
-        allowed_bytes[info.owner] += own * _UNWRITTEN_FOR_A_BYTE
+    for info in infos:
+        allowed_bytes[info.owner] += (_paid_for(info) + info.archived_bytes) * _UNWRITTEN_FOR_A_BYTE
     unwritten_bytes = [it.nbytes - own for it, own in zip(arrays, own_bytes, strict=True)]
     is_one_owners = is_named and len(allowed_bytes) == 1
     needed = {os.geteuid(), *(allowed_bytes if is_one_owners else ())}
@@ -53,16 +58,16 @@ def save_all(
                 "rests on files" if info.external_bytes > info.archived_bytes else "hardly written"
             )
             left_out[info.name] = f"it is vast, and {how}; back it up by its own name"
-        elif info.owner not in needed:
+        elif info.owner not in needed or (
+            not is_one_owners and _paid_for(info) < info.written_bytes
+        ):
             most_bytes = arrays[number].nbytes if info.written_bytes or any(info.fill) else 0
-            costs[number] = (_PAGE_BYTES + most_bytes) / (
-                own_bytes[number] - info.archived_bytes + 1
-            )
+            costs[number] = (_PAGE_BYTES + most_bytes) / (_paid_for(info) + 1)
         else:
             costs[number] = 0
     # A file's header, a fill value and the zeros between scattered bytes take room on the disk, but
-    # no quota, and so do archived bytes. Those that can take most for a byte of quota come last,
-    # and get what the manifest leaves.
+    # no quota, and so do bytes in an archive and a clone's. Those that can take most for a byte of
+    # quota come last, and get what the manifest leaves.
     spare = folder / "spare"
     if any(costs.values()):
         _keep_room(spare, manifest_bytes)
@@ -71,7 +76,7 @@ def save_all(
         is_needed = info.owner in needed
         try:
             with _if_there_is_room() if costs[number] else contextlib.nullcontext():
-                attempt = save if is_needed else partial(_through_outages, save)
+                attempt = save if is_one_owners else partial(_through_outages, save)
                 files[info.name] = attempt(arrays[number], file)
         except (NoFileError, NotFound, PermissionDenied, RangeLost, ValueError) as error:
             if is_one_owners and not isinstance(error, NoFileError):

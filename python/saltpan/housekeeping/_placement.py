@@ -59,7 +59,12 @@ class Placement:
         moved = (it for it in wanted if parent_of(it) not in wanted or parent_of(it) in live.groups)
         self._is_vast = _weight(moved) > _MERGED_WEIGHT
         self._place(tops, is_reordered=False)
+        swapped = {*self.swapped}
+        in_swapped = (at for at in self._strays if at in wanted and parent_of(at) in swapped)
+        self._replaced_strays = [at for at in self.replaced if at in self._strays]
+        self._replaced_strays += sorted(in_swapped)
         names = [*self.added, *self.replaced, *self.reordered, *self.carried]
+        names += self._replaced_strays
         if _weight(names) > _COMMIT_WEIGHT or 2 * len("".join(names)) > _REQUEST_BYTES:
             raise too_many()
 
@@ -74,9 +79,7 @@ class Placement:
             else:
                 revision.expect_access(live.arrays[name])
         # A purge takes what was deleted under its name, and this name was never theirs.
-        aside = {
-            at: hidden(f"{live.arrays[at].id:x}") for at in self.replaced if at in self._strays
-        }
+        aside = {at: hidden(f"{live.arrays[at].id:x}") for at in self._replaced_strays}
         revision.rename(aside)
         for name in aside.values():
             revision.delete(name)

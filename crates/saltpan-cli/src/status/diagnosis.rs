@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use saltpan_proto::directory::NodeState;
-use saltpan_proto::safety::DrainWait;
+use saltpan_proto::safety::{DrainWait, may_commit, spare_votes_due};
 use saltpan_proto::share::Limit;
-use saltpan_proto::{NodeId, Size};
+use saltpan_proto::{NodeId, Size, TOLERATED_LOSSES, VOTERS};
 
 use super::report::{Health, Node, Report};
 use crate::accounts::user_name;
@@ -22,18 +22,14 @@ impl Report {
         self.diagnose_directory();
         self.diagnose_drains();
         self.diagnose_votes();
+        self.diagnose_domains();
         self.diagnose_addresses();
         self.diagnose_links();
         self.diagnose_nodes();
         self.diagnose_conversions();
         self.diagnose_releases();
         self.diagnose_stores();
-        let stores = |it: &&Node| {
-            !matches!(it.state, NodeState::Draining | NodeState::Drained)
-                && it.counter("directory_only") == 0
-                && !it.programs_only
-        };
-        let members = self.nodes.iter().filter(stores).count();
+        let members = self.storage_nodes().count();
         self.notes.extend(small_pool_cost(members));
         let limits = self.limits_reached();
         self.health = match &self.directory {
@@ -115,8 +111,16 @@ impl Report {
             let is_only_old = directory.lost.is_empty() && !directory.lost_versions.is_empty();
             let cure =
                 if is_only_old { "let the old versions go" } else { "overwrite the lost ranges" };
+            let source = match directory.bad_chunks {
+                0 => "bring back a node that held them".into(),
+                chunks => format!(
+                    "bring back any node that held them, put back the {} that reads have found damaged \
+                     or gone in an archive (each read's error names its file)",
+                    count(chunks as usize, "chunk")
+                ),
+            };
             self.problems.push(format!(
-                "{} cannot be read: bring back a node that held them, or {cure}",
+                "{} cannot be read: {source}, or {cure}",
                 Size(directory.lost_bytes)
             ));
         }
@@ -204,21 +208,69 @@ impl Report {
             return self.problems.push(format!("{why}: stop no node until the votes have settled"));
         }
         let Some(directory) = &self.directory else { return };
-        let staying =
-            self.nodes.iter().filter(|it| it.state != NodeState::Drained && !it.programs_only);
-        let mut votes = BTreeMap::from_iter(staying.map(|it| (&it.domain, 0)));
-        let voters = &directory.safety.voters;
-        for node in self.nodes.iter().filter(|it| voters.contains(&it.id)) {
-            *votes.entry(&node.domain).or_default() += 1;
+        let (safety, keepers) = (&directory.safety, self.nodes.iter().filter(|it| it.is_keeper()));
+        let is_away = |id| self.node(id).is_none_or(|it| !it.state.serves());
+        let staying = keepers.clone().filter(|it| it.state != NodeState::Draining).count();
+        if staying >= VOTERS && safety.spare_votes(is_away) < spare_votes_due(staying) {
+            let harm = match may_commit(safety.voters.len(), keepers.count()) {
+                true => "two more losses would stop the pool",
+                false => "commits are refused",
+            };
+            let cure = match safety.too_small_to_vote {
+                0 => "start or add one",
+                _ => {
+                    "start or add a directory-only one, since the directory is too large for the others"
+                }
+            };
+            let present = safety.voters.iter().filter(|&&id| !is_away(id)).count();
+            self.problems.push(format!(
+                "{present} of {VOTERS} voters are up, so {harm}: stop no node, and {cure}"
+            ));
         }
-        let vital =
-            votes.iter().filter(|&(_, &it)| votes.len() > 1 && it > 1 && 2 * it >= voters.len());
-        self.notes.extend(vital.map(|(domain, own)| {
-            format!(
-                "failure domain {domain:?} has {own} of the {} votes, so stopping it stops the pool",
-                voters.len()
-            )
-        }));
+    }
+
+    /// What the pool could not do without, although it survives the loss of any two nodes.
+    fn diagnose_domains(&mut self) {
+        let Some(safety) = self.directory.as_ref().map(|it| &it.safety) else { return };
+        let mut notes = Vec::new();
+        let keepers = self.nodes.iter().filter(|it| it.is_keeper());
+        let domains = BTreeSet::from_iter(keepers.map(|it| &it.domain));
+        let of_voters = safety.voters.iter().filter_map(|&id| self.node(id));
+        for domain in BTreeSet::from_iter(of_voters.map(|it| &it.domain)) {
+            let is_inside = |id| self.node(id).is_some_and(|it| it.domain == *domain);
+            let own = safety.voters.iter().filter(|&&id| is_inside(id)).count();
+            if domains.len() > 1 && own > 1 && safety.spare_votes(is_inside) < 0 {
+                notes.push(format!(
+                    "failure domain {domain:?} has {own} of the {} votes, so stopping it stops the pool",
+                    safety.voters.len()
+                ));
+            }
+        }
+        let mut sizes = BTreeMap::<_, usize>::new();
+        self.storage_nodes().for_each(|it| *sizes.entry(&it.domain).or_default() += 1);
+        let large = sizes.iter().filter(|&(_, &nodes)| nodes > TOLERATED_LOSSES.into());
+        for (domain, _) in large.filter(|_| sizes.len() == usize::from(TOLERATED_LOSSES)) {
+            notes.push(format!(
+                "data does not survive the loss of failure domain {domain:?}, since shards are kept apart \
+                 only among three domains or more: add a third, or stop at most two nodes at a time"
+            ));
+        }
+        if safety.unusable_flash_bytes > safety.usable_flash_bytes / 10 {
+            notes.push(format!(
+                "only {} of the flash can be filled, and {} cannot, since each extent lies in three failure \
+                 domains: add flash to the smaller ones",
+                Size(safety.usable_flash_bytes),
+                Size(safety.unusable_flash_bytes)
+            ));
+        }
+        self.notes.extend(notes);
+    }
+
+    /// Those that hold shards, or will when they are back.
+    fn storage_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().filter(|it| {
+            it.is_keeper() && it.state != NodeState::Draining && it.counter("directory_only") == 0
+        })
     }
 
     /// A caller whose node answers is a clone, and stops by itself.
@@ -383,4 +435,56 @@ fn small_pool_cost(members: usize) -> Option<String> {
         "a pool of {} {cost}; it takes five voters, so five nodes, to carry on through two losses",
         count(members, "node")
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use saltpan_proto::safety::Safety;
+    use saltpan_proto::status::{DirectoryStatus, NodeReport, NodeStatus, PoolStatus};
+
+    use super::*;
+
+    /// Each letter is the domain of a node that is up. The first few vote.
+    fn report(domains: &str, voters: u32, mut safety: Safety) -> Report {
+        safety.voters = (0..voters).map(NodeId).collect();
+        safety.wanted_voters = safety.voters.clone();
+        let nodes = (0..).zip(domains.chars()).map(|(id, domain)| NodeStatus {
+            id: NodeId(id),
+            state: NodeState::Up,
+            address: id.to_string(),
+            domain: domain.into(),
+            is_directory_only: false,
+            report: Some(NodeReport {
+                voter: id < voters,
+                counters: [("ready".into(), 1)].into(),
+                ..NodeReport::default()
+            }),
+            is_late: false,
+            programs_only: Default::default(),
+        });
+        let directory = Ok(DirectoryStatus { safety, ..DirectoryStatus::default() });
+        Report::new(PoolStatus { directory, nodes: nodes.collect() }, [])
+    }
+
+    #[test]
+    fn the_voters_are_compared_with_the_promise_and_not_with_those_that_can_be_had() {
+        let problems = |voters| {
+            report("abcdefgh", voters, Safety { too_small_to_vote: 3, ..Safety::default() })
+                .problems
+        };
+        assert!(problems(5).is_empty());
+        assert!(problems(4)[0].starts_with("4 of 5 voters are up, so two more losses would stop"));
+        assert!(problems(2)[0].contains("commits are refused"));
+    }
+
+    #[test]
+    fn domains_that_do_not_protect_the_data_or_leave_flash_unused_are_named() {
+        let count = |domains, safety, what| {
+            report(domains, 5, safety).notes.iter().filter(|it| it.contains(what)).count()
+        };
+        let does_not_survive = |domains| count(domains, Safety::default(), "data does not survive");
+        assert_eq!(["abababab", "ababa", "abcabcab", "aaaaa"].map(does_not_survive), [2, 1, 0, 0]);
+        let uneven = Safety { usable_flash_bytes: 3, unusable_flash_bytes: 4, ..Safety::default() };
+        assert_eq!(count("abcabab", uneven, "can be filled"), 1);
+    }
 }

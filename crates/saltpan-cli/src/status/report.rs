@@ -183,6 +183,11 @@ impl Node {
         self.counters.get(name).copied().unwrap_or(0)
     }
 
+    /// Whether the pool may keep shards or a vote on it.
+    pub fn is_keeper(&self) -> bool {
+        self.state != NodeState::Drained && !self.programs_only
+    }
+
     /// Whether its present process has joined the pool.
     pub fn has_joined(&self) -> bool {
         self.counter("ready") == 1

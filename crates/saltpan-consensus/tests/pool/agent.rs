@@ -139,8 +139,10 @@ impl Agent {
                 Ok(name)
             }
             Ok(Err(Error { reason: Some(Reason::InDoubt), name: None, .. })) => {
-                assert!(self.ledger.lock().is_forced, "stopped without an operator's word");
-                self.ledger.lock().stops += 1;
+                if !self.ledger.lock().may_rest_on_one_disk {
+                    assert!(self.ledger.lock().is_forced, "stopped without an operator's word");
+                    self.ledger.lock().stops += 1;
+                }
                 self.accept_recovery(within).await?;
                 Box::pin(self.write(padding_bytes, within)).await
             }

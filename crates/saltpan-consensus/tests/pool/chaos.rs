@@ -1,5 +1,7 @@
 //! Faults drawn at random. Whatever happens, the ledger holds, and the pool recovers once it may.
 
+use std::collections::BTreeSet;
+
 use saltpan_runtime::fake::{Conditions, DiskImage, World};
 use tokio::time::sleep;
 
@@ -27,7 +29,8 @@ fn disturb(pool: &mut Pool, node: usize) {
     }
 }
 
-fn harm_disk(pool: &mut Pool, node: usize, old: &DiskImage) {
+/// Returns whether that may have cost the node its log.
+fn harm_disk(pool: &mut Pool, node: usize, old: &DiskImage) -> bool {
     pool.cut_power(&[node]);
     let (disk, kind) = (&pool.nodes[node].disk, pool.rng.index(4));
     pool.note(format_args!("harm {kind} to the disk of {node}"));
@@ -38,6 +41,7 @@ fn harm_disk(pool: &mut Pool, node: usize, old: &DiskImage) {
         _ => disk.set_failing_syncs(true),
     }
     pool.start(node);
+    matches!(kind, 0 | 2)
 }
 
 async fn heal(pool: &mut Pool) {
@@ -97,6 +101,7 @@ fn hazard_2_two_nodes_suffer_anything_while_any_others_restart() {
         for _ in 0..3 {
             let first = target(&pool);
             let victims = [first, pool.choose(1, pool.all_but(&[first]))[0]];
+            let mut emptied = BTreeSet::new();
             for _ in 0..10 {
                 let victim = victims[pool.rng.index(2)];
                 old[victim].push(pool.nodes[victim].disk.copy());
@@ -105,7 +110,8 @@ fn hazard_2_two_nodes_suffer_anything_while_any_others_restart() {
                     0 | 1 => disturb(&mut pool, victim),
                     2 | 3 => {
                         let image = pool.rng.pick(&old[victim]).unwrap();
-                        harm_disk(&mut pool, victim, image);
+                        emptied.extend(harm_disk(&mut pool, victim, image).then_some(victim));
+                        pool.ledger.lock().may_rest_on_one_disk = size == 5 && emptied.len() == 2;
                     }
                     _ => {
                         let restarted = pool.choose(1 + pool.rng.index(size), pool.all());
@@ -115,6 +121,7 @@ fn hazard_2_two_nodes_suffer_anything_while_any_others_restart() {
                 }
             }
             heal(&mut pool).await;
+            pool.ledger.lock().may_rest_on_one_disk = false;
         }
         assert_eq!(pool.ledger.lock().stops, 0, "two losses have stopped the user");
     });

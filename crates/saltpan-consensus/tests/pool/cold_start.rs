@@ -58,16 +58,18 @@ fn hazard_2_it_comes_back_from_a_power_cut_with_two_voters_wiped_old_damaged_or_
         sleep(pool.rng.millis(0..2000)).await;
         let victims = pool.choose(2, pool.voters());
         pool.cut_power(&pool.all());
-        let mut gone = Vec::new();
+        let (mut gone, mut keeps_a_log) = (Vec::new(), false);
         for victim in victims {
-            let disk = &pool.nodes[victim].disk;
-            match pool.rng.index(4) {
+            let (disk, harm) = (&pool.nodes[victim].disk, pool.rng.index(4));
+            match harm {
                 0 => disk.wipe(),
                 1 => disk.roll_back(&old[victim]),
                 2 => (0..3).for_each(|_| drop(disk.flip_bit(|_| true))),
                 _ => gone.push(victim),
             }
+            keeps_a_log |= harm == 1;
         }
+        pool.ledger.lock().may_rest_on_one_disk = size == 5 && !keeps_a_log;
         // It may crash again at any point of its recovery.
         for _ in 0..pool.rng.index(4) {
             pool.start_all(pool.all_but(&gone)).await;

@@ -17,8 +17,11 @@ pub struct Ledger {
     /// How many writes a forced recovery has stopped.
     pub stops: u64,
     /// Whether an operator has ordered a resume or a rebuild, or a witness of a missing commit has
-    /// returned. Nothing else may stop a write.
+    /// returned. Nothing else may stop a write, but for the following.
     pub is_forced: bool,
+    /// Two of a pool of five have lost their logs. A restart may then stop the user, and must still
+    /// lose nothing. Such a stop is not counted.
+    pub may_rest_on_one_disk: bool,
     pub reads_checked: u64,
     /// Stops the background writers.
     pub is_closed: bool,

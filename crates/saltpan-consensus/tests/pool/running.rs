@@ -352,6 +352,7 @@ fn a_failed_sync_is_never_acknowledged() {
         // What those syncs covered may still read back, until now.
         pool.cut_power(&pool.all());
         pool.all_but(&failing).iter().for_each(|&node| pool.nodes[node].disk.wipe());
+        pool.ledger.lock().may_rest_on_one_disk = true;
         pool.start_all(pool.all()).await;
         pool.await_health(seconds(15)).await;
     });

@@ -2,15 +2,19 @@
 //! so they meet every check that the user's own would. A schedule's `turn` lets only one of them count.
 //!
 //! Each new snapshot pushes an old one out, so it is taken only if it is of the same dataset: the name
-//! has not passed to a stranger, and there still are arrays under it.
+//! has not passed to a stranger, and there still are arrays under it. And one that has lost bytes pushes
+//! out no snapshot that still has them.
 
+use std::collections::BTreeSet;
+
+use saltpan_proto::release::Gate;
 use saltpan_proto::schedule::{
     Failure, MAX_FAILURE_CHARS, Retention, ScheduleChange, ScheduleInfo, ScheduleKey,
 };
-use saltpan_proto::{Error, Page, Result, TxnId, User, Version};
+use saltpan_proto::{Error, Page, Placement, Result, TxnId, User, Usurper, Version};
 
 use crate::Directory;
-use crate::budget::{SNAPSHOT_STEPS, StepBudget, VISIT_STEPS};
+use crate::budget::{ANSWERING, KEY_STEPS, NAME_STEPS, SNAPSHOT_STEPS, StepBudget, VISIT_STEPS};
 use crate::catalog::{Schedule, weight_of_schedule};
 use crate::outcomes::Attempt;
 use crate::rules::names::{missing, not_owned};
@@ -98,24 +102,58 @@ impl Directory {
         refusal
     }
 
-    /// Anyone can take a name that has been deleted. It is still the schedule's if it is the same array or
-    /// group as in the last snapshot, or has the same owner, or is the schedule's user's.
+    /// Fails if the name no longer stands for the dataset of the last snapshot. See [`Usurper`].
     fn check_name_is_not_taken(&self, key: &ScheduleKey) -> Result<()> {
-        let (uid, prefix) = key;
+        let ((uid, prefix), tree) = (key, &self.arrays.tree);
         let then = self.kept_snapshots(key).rev().find_map(|it| it.top(prefix));
-        let now = self.arrays.tree.find(prefix).and_then(|id| self.arrays.get(id));
-        match then.zip(now) {
-            Some(((id, owner), now))
-                if now.id != id && ![owner, *uid].contains(&now.access.owner) =>
-            {
-                Err(Error::permission_denied(format!(
-                    "user {} has taken this name from user {owner}, so the old snapshots stay; to follow \
-                     the new owner, cancel the schedule and make another",
-                    now.access.owner
-                )))
+        let now = tree.find(prefix).and_then(|id| self.arrays.get(id));
+        let Some((then, now)) = then.zip(now) else { return Ok(()) };
+        let movers = Placement::movers(tree.lineage(now.id).map(|(_, node)| node.placement()));
+        let movers = movers.filter(|_| self.membership().format.allows(Gate::SoundSchedules));
+        let owner = then.1.owner;
+        Err(Error::permission_denied(match Usurper::of(*uid, then, (now.id, now.access), movers) {
+            Some(Usurper::Owner(other)) => format!(
+                "user {other} has taken this name from user {owner}, so the old snapshots stay; to follow \
+                 the new owner, cancel the schedule and make another"
+            ),
+            Some(Usurper::Mover(other)) => format!(
+                "user {other} has moved something else to this name, so the old snapshots stay; to follow \
+                 that, cancel the schedule and make another"
+            ),
+            None => return Ok(()),
+        }))
+    }
+
+    /// The places among `kept` of the snapshots that must stay: for each array that has lost bytes in the
+    /// newest, the latest of those in which its name has lost the fewest. `None` if that takes too long to tell.
+    fn last_sound(&self, kept: &[&Snapshot]) -> Option<BTreeSet<usize>> {
+        let (budget, mut places) = (StepBudget::full(ANSWERING), BTreeSet::new());
+        let is_open = self.membership().format.allows(Gate::SoundSchedules);
+        let Some(newest) = kept.last().filter(|_| is_open) else { return Some(places) };
+        let damaged = self.damaged_arrays().into_iter().take_while(|_| budget.try_spend(KEY_STEPS));
+        for info in damaged.filter_map(|id| newest.arrays.get(id)).filter(|it| !it.spec.scratch) {
+            let mut best = (u64::MAX, kept.len() - 1);
+            for (place, snapshot) in kept.iter().enumerate().rev() {
+                if best.0 == 0 || !budget.try_spend(NAME_STEPS) {
+                    break;
+                }
+                let array =
+                    snapshot.arrays.named(&info.spec.name).and_then(|it| self.arrays.get(it.id));
+                let lost_bytes = array.map(|it| self.lost_bytes_at(it, snapshot.version, &budget));
+                best = lost_bytes.filter(|&it| it < best.0).map_or(best, |it| (it, place));
             }
-            _ => Ok(()),
+            places.extend((best.1 < kept.len() - 1).then_some(best.1));
         }
+        (!budget.is_spent()).then_some(places)
+    }
+
+    /// The oldest snapshot, if there are too many. Those that must stay are not counted.
+    fn surplus<'a>(&'a self, it: &'a Schedule) -> Option<&'a String> {
+        let (kept, keep) = (Vec::from_iter(self.snapshots_of(it)), it.retention.keep as usize);
+        // New terms delete nothing until a snapshot has been taken under them.
+        let staying = (it.next_s > 0 && kept.len() > keep).then(|| self.last_sound(&kept))??;
+        let oldest = (0..kept.len()).find(|place| !staying.contains(place))?;
+        (kept.len() - staying.len() > keep).then(|| &kept[oldest].name)
     }
 
     fn cancel_schedule(&mut self, user: &User, key: ScheduleKey) -> Result<()> {
@@ -184,15 +222,18 @@ impl Directory {
 
     /// Oldest first.
     fn kept_snapshots(&self, key: &ScheduleKey) -> impl DoubleEndedIterator<Item = &Snapshot> {
-        let kept = self.catalog.schedules.get(key).into_iter().flat_map(|it| self.still_kept(it));
-        kept.filter_map(|(name, _)| self.catalog.snapshots.get(name).map(|it| &**it))
+        self.catalog.schedules.get(key).into_iter().flat_map(|it| self.snapshots_of(it))
+    }
+
+    fn snapshots_of<'a>(
+        &'a self,
+        it: &'a Schedule,
+    ) -> impl DoubleEndedIterator<Item = &'a Snapshot> {
+        self.still_kept(it).filter_map(|(name, _)| self.catalog.snapshots.get(name).map(|it| &**it))
     }
 
     fn describe_schedule(&self, (owner, prefix): &ScheduleKey, it: &Schedule) -> ScheduleInfo {
         let kept = Vec::from_iter(self.still_kept(it).map(|(name, _)| name));
-        // New terms delete nothing until a snapshot has been taken under them.
-        let has_too_many = it.next_s > 0 && kept.len() > it.retention.keep as usize;
-        let surplus = kept.first().filter(|_| has_too_many);
         ScheduleInfo {
             prefix: prefix.clone(),
             owner: *owner,
@@ -201,7 +242,7 @@ impl Directory {
             next_s: it.next_s,
             kept: kept.len() as u32,
             newest: kept.last().copied().cloned(),
-            surplus: surplus.copied().cloned(),
+            surplus: self.surplus(it).cloned(),
             failure: it.failure.clone(),
         }
     }

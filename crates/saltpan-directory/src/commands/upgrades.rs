@@ -17,6 +17,7 @@ impl Directory {
         let membership = &mut self.nodes.membership;
         membership.format.advance(step);
         membership.changed = self.version;
+        self.nodes.flash_bytes = self.nodes.total_flash_bytes();
         Ok(())
     }
 

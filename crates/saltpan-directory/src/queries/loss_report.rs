@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use saltpan_proto::directory::Pin;
 use saltpan_proto::status::LostVersion;
-use saltpan_proto::{Grid, NodeId, Tile, Version};
+use saltpan_proto::{ArrayId, Extent, Grid, HolderSet, NodeId, Tile, Version};
 
 use crate::Directory;
 use crate::arrays::Array;
 use crate::budget::{ANSWERING, StepBudget};
 use crate::index::spans::length;
-use crate::rules::losses::with_runs_of;
+use crate::rules::losses::{Losses, with_runs_of};
 use crate::usage::Account;
 
 /// Where the lists of a status are cut short.
@@ -57,7 +57,7 @@ impl LossReport {
 impl Directory {
     /// What would be lost even if the `awaited` nodes came back.
     pub(super) fn loss_report(&self, awaited: &BTreeSet<NodeId>) -> LossReport {
-        let (mut report, damaged) = (LossReport::default(), &self.series.health().unreadable);
+        let (mut report, damaged) = (LossReport::default(), self.damaged_arrays());
         if damaged.is_empty() {
             return report;
         }
@@ -65,7 +65,7 @@ impl Directory {
         let [newest, older, listing] = [(); 3].map(|()| StepBudget::full(ANSWERING));
         let snapshots = self.catalog.snapshots.values().map(|it| (it.version, &it.name[..]));
         let snapshots = snapshots.collect();
-        for array in damaged.keys().filter_map(|&id| self.arrays.get(id)) {
+        for array in damaged.iter().filter_map(|&id| self.arrays.get(id)) {
             let (grid, mut most_bytes) = (array.map.live.grid(), 0);
             if !array.is_deleted() {
                 let layers = self.unreadable_at(array, self.version, awaited, &newest);
@@ -100,6 +100,46 @@ impl Directory {
         report
     }
 
+    fn all_losses(&self) -> Losses<'_> {
+        Losses { bad_chunks: Some(&self.bad_chunks), ..self.losses() }
+    }
+
+    /// Those that may have lost bytes in some version, with their holders or in a store.
+    pub(crate) fn damaged_arrays(&self) -> BTreeSet<ArrayId> {
+        let archived = self.all_losses().with_bad_chunks().flat_map(|it| &it.uses).map(|it| it.0);
+        self.series.health().unreadable.keys().copied().chain(archived).collect()
+    }
+
+    /// See [`Query::BadChunks`](saltpan_proto::directory::Query::BadChunks).
+    pub(super) fn bad_chunks(&self) -> impl Iterator<Item = (Extent, Range<u64>)> {
+        self.bad_chunks.all().filter_map(|(id, bytes)| Some((self.series.extent(id)?.1, bytes)))
+    }
+
+    /// See [`Query::NeededFrom`](saltpan_proto::directory::Query::NeededFrom).
+    pub(super) fn needed_from(&self, nodes: &BTreeSet<NodeId>) -> Option<String> {
+        let liveness = self.series.liveness();
+        let stays = |node| liveness.serves(node) && !nodes.contains(&node);
+        let needs_them = |set: &HolderSet| liveness.spares_left(set) >= 0 && set.spares(stays) < 0;
+        let records = self.series.at_risk_without(stays).filter(|it| !it.scratch);
+        let mut needing = records.filter(|it| it.series.sets().iter().any(needs_them));
+        needing.find_map(|record| {
+            let mut arrays = record.uses.iter().filter_map(|it| self.arrays.get(it.0));
+            let is_kept = |it: &&Array| !it.is_deleted() || !it.snapshots.is_empty();
+            arrays.find(is_kept).map(|it| self.arrays.name(it.target.unwrap_or(it.id)))
+        })
+    }
+
+    /// How many bytes of an array cannot be read at a version that is kept.
+    pub(crate) fn lost_bytes_at(
+        &self,
+        array: &Array,
+        version: Version,
+        budget: &StepBudget,
+    ) -> u64 {
+        let layers = self.unreadable_at(array, version, &BTreeSet::new(), budget);
+        bytes_in(&layers, array.map.live.grid())
+    }
+
     fn unreadable_at(
         &self,
         array: &Array,
@@ -110,7 +150,7 @@ impl Directory {
         array.layers().map(|map| {
             let serves = |node| self.series.liveness().serves(node) || awaited.contains(&node);
             let (runs, tiles) =
-                self.losses().unreadable((array.id, map), version, 0..u64::MAX, serves, budget);
+                self.all_losses().unreadable((array.id, map), version, 0..u64::MAX, serves, budget);
             (runs.collect(), tiles)
         })
     }

@@ -119,6 +119,8 @@ impl Directory {
             Query::Holders(query) => Answer::Holders(self.holders_of(query)?),
             Query::Receipts { user, query } => Answer::Receipts(self.receipts(user, query)?),
             Query::DayOld => Answer::DayOld(self.ages.day_old()),
+            Query::NeededFrom(nodes) => Answer::NeededFrom(self.needed_from(nodes)),
+            Query::BadChunks => Answer::BadChunks(self.bad_chunks().collect()),
             Query::Version => Answer::Version(self.version),
             Query::Status => Answer::Status(self.status()),
         })

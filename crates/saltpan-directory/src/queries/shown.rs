@@ -77,6 +77,8 @@ impl Directory {
                 | Query::Bloated { .. }
                 | Query::Landed { .. }
                 | Query::Holders(_)
+                | Query::NeededFrom(_)
+                | Query::BadChunks
                 | Query::Locks { .. },
                 _,
             ) => Version(0),

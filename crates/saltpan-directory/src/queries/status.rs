@@ -31,6 +31,7 @@ impl Directory {
         let unreadable = awaited.first().map(|_| self.loss_report(&BTreeSet::new()).lost_bytes);
         let awaited_bytes = unreadable.unwrap_or(0).saturating_sub(lost_bytes);
         let members = self.membership().members.keys();
+        let usable_flash_bytes = self.membership().usable_flash_bytes();
         let unrepaired = BTreeMap::from_iter(self.unrepaired());
         let exposed_bytes =
             self.series.health().under_protected_bytes - unrepaired.values().sum::<u64>();
@@ -57,12 +58,17 @@ impl Directory {
             locks: self.lock_page(LockCursor::default()).locks,
             old_versions: self.kept_by_snapshots().take(MAX_LISTED).collect(),
             users,
-            safety: Safety::default(),
+            safety: Safety {
+                unusable_flash_bytes: self.membership().offered_flash_bytes() - usable_flash_bytes,
+                usable_flash_bytes,
+                ..Safety::default()
+            },
             forced_recoveries: self.forced_recoveries.clone(),
             format: self.membership().format.in_use,
             required_format: self.membership().format.required,
             releases: self.nodes.records.iter().map(|(&id, it)| (id, it.release.clone())).collect(),
             failing_schedules: self.failing_schedules().take(MAX_LISTED).collect(),
+            bad_chunks: self.bad_chunks().count() as u64,
             group_quotas: self.shares().group_quotas(),
         }
     }

@@ -6,14 +6,15 @@ use itertools::{Either, Itertools};
 use rangemap::RangeSet;
 use saltpan_proto::directory::{LossCursor, NodeState};
 use saltpan_proto::{
-    ArrayId, Error, Grid, NodeId, Piece, Reason, Result, Selection, Series, Source, Tile, Version,
+    ArrayId, Error, Grid, NodeId, Piece, Reason, Result, Selection, Series, SeriesId, Source, Tile,
+    Version,
 };
 
 use crate::arrays::{Arrays, MapAt, VersionedMap};
 use crate::budget::{PUBLISHING, StepBudget, TILE_STEPS};
 use crate::index::spans::{intersection, length};
 use crate::nodes::Nodes;
-use crate::series::SeriesTable;
+use crate::series::{BadChunks, Record, SeriesTable};
 
 /// With more damaged series than this in a range's span, it may be quicker to start from the map.
 const MANY_DAMAGED: usize = 4096;
@@ -108,6 +109,8 @@ pub(crate) struct Losses<'a> {
     pub nodes: &'a Nodes,
     pub arrays: &'a Arrays,
     pub series: &'a SeriesTable,
+    /// Present if these count too. A reader is not turned away for them, since their files may be back.
+    pub bad_chunks: Option<&'a BadChunks>,
 }
 
 impl<'a> Losses<'a> {
@@ -237,6 +240,12 @@ impl<'a> Losses<'a> {
         series.sets_beyond_repair(is_expected).iter().any(Option::is_some)
     }
 
+    /// The series that have some of the [bad chunks](Self::bad_chunks).
+    pub fn with_bad_chunks(self) -> impl Iterator<Item = &'a Record> {
+        let ids = self.bad_chunks.into_iter().flat_map(BadChunks::series);
+        ids.filter_map(move |id| self.series.get(id))
+    }
+
     fn presence(self, node: NodeId) -> Presence {
         match self.nodes.state(node) {
             Some(state) if state.serves() => Presence::Serving,
@@ -287,11 +296,18 @@ impl<'a> Losses<'a> {
         let index = self.series.health().unreadable.get(&array).into_iter();
         let near = index.flat_map(|index| index.visit(bytes.clone()));
         let near = near.take_while(|_| budget.try_spend(4)).flatten();
-        let suspect: RangeSet<_> = near.map(|(span, _)| intersection(&span, &bytes)).collect();
+        let archived = self.with_bad_chunks().take_while(|_| budget.try_spend(4));
+        let archived = archived.flat_map(|it| &it.uses).filter(|it| it.0 == array);
+        let spans = near.map(|(span, _)| span).chain(archived.map(|it| it.1.clone()));
+        let spans = spans.map(|span| intersection(&span, &bytes));
+        let suspect: RangeSet<_> = spans.filter(|span| !span.is_empty()).collect();
         let (grid, mut tiles) = (map.live.grid(), Vec::new());
         for span in suspect.iter() {
             for tile in map.all_tiles(version, span.clone(), budget) {
-                let is_damaged = |id| self.series.health().damaged.contains(&id);
+                let is_damaged = |id: SeriesId| {
+                    self.series.health().damaged.contains(&id)
+                        || (id.is_archived() && self.bad_chunks.is_some())
+                };
                 if tile.source.series().is_some_and(is_damaged) && budget.try_spend(TILE_STEPS) {
                     let tile = grid.clip(&tile, span);
                     let lost =
@@ -333,9 +349,14 @@ impl<'a> Losses<'a> {
         reachable: impl Fn(NodeId) -> bool,
     ) -> std::vec::IntoIter<Range<u64>> {
         let Source::Series { id, offset } = source else { return Default::default() };
-        let lost =
-            self.series.get(id).map(|it| it.series.unreadable(&(offset..offset + len), reachable));
-        let mut lost = lost.unwrap_or_default();
+        let Some(Record { series, .. }) = self.series.get(id) else { return Default::default() };
+        let wanted = offset..offset + len;
+        let mut lost = series.unreadable(&wanted, reachable);
+        if let Some(bad_chunks) = self.bad_chunks.filter(|_| id.is_archived()) {
+            let bad = bad_chunks.offsets_in(series).map(|it| intersection(&it, &wanted));
+            let all = RangeSet::from_iter(bad.filter(|it| !it.is_empty()).chain(lost));
+            lost = all.into_iter().collect();
+        }
         lost.iter_mut().for_each(|lost| *lost = lost.start - offset..lost.end - offset);
         lost.into_iter()
     }

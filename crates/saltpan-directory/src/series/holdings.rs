@@ -79,6 +79,12 @@ impl Holdings {
         self.nodes.get(&node).map_or(0, |held| held.bytes_on_flash)
     }
 
+    /// The series on the sets of nodes that are `chosen`.
+    pub fn on_sets(&self, chosen: impl Fn(&[NodeId]) -> bool) -> impl Iterator<Item = SeriesId> {
+        let sets = self.series.iter().filter(move |(copyset, _)| chosen(copyset));
+        sets.flat_map(|(_, ids)| ids.iter().copied())
+    }
+
     /// The series of which `node` holds a shard, in order, from `first` on.
     pub fn of(&self, node: NodeId, first: SeriesId) -> impl Iterator<Item = SeriesId> {
         let copysets = self.nodes.get(&node).into_iter().flat_map(|held| &held.copysets);

@@ -1,5 +1,6 @@
 //! Every series: who holds it, how much of it is still mapped, and whether it needs attention.
 
+mod bad_chunks;
 mod health;
 mod holdings;
 mod narrow;
@@ -19,6 +20,7 @@ use saltpan_proto::{
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
+pub(crate) use self::bad_chunks::BadChunks;
 use self::health::Health;
 pub(crate) use self::health::Liveness;
 use self::holdings::Holdings;
@@ -223,6 +225,17 @@ impl SeriesTable {
     /// The series of which `node` holds a shard, in order, from `first` on.
     pub fn held_by(&self, node: NodeId, first: SeriesId) -> impl Iterator<Item = &Record> {
         self.indexes.holdings.of(node, first).filter_map(|id| self.get(id))
+    }
+
+    /// At least the series that could not be read from the nodes that `stay`, and can now: those that lack
+    /// a holder already, and those on a set that would lose more than it is to survive.
+    pub fn at_risk_without(&self, stays: impl Fn(NodeId) -> bool) -> impl Iterator<Item = &Record> {
+        let Indexes { health, holdings, .. } = &self.indexes;
+        let loses_many = move |nodes: &[NodeId]| {
+            nodes.iter().filter(|&&node| !stays(node)).count() as i16 > self.liveness.spares
+        };
+        let lacking = health.needing_repair.iter().map(|(_, extent)| extent.series());
+        holdings.on_sets(loses_many).chain(lacking).filter_map(|id| self.get(id))
     }
 
     /// Every series, in order, from `first` on.

@@ -84,6 +84,17 @@ impl Pool {
         pool
     }
 
+    /// One that the last release has founded, so that every gate is closed.
+    pub fn not_finalized(nodes: u32) -> Self {
+        let mut pool = Self::default();
+        let mut join = pool.join_command(0);
+        let Command::Join { release, .. } = &mut join else { unreachable!() };
+        release.newest = release.oldest;
+        pool.must(join);
+        (0..nodes).for_each(|node| pool.start(node));
+        pool
+    }
+
     pub fn version(&self) -> Version {
         self.directory.version()
     }

@@ -188,3 +188,52 @@ fn new_terms_delete_nothing_before_a_snapshot_is_taken() {
     run(&mut pool, 1201);
     assert_eq!(snapshots(&pool), ["g@1201"]);
 }
+
+/// Whether a schedule takes a snapshot of what another user has moved to its deleted name.
+fn follows_a_strangers_move(mut pool: Pool) -> bool {
+    pool.edit(1, Edit::create_group("g", Some(0o700))).expect("it is allowed");
+    pool.edit(1, Edit::create_group("shared", Some(0o777))).expect("it is allowed");
+    pool.edit(1, Edit::create_group("shared/draft", Some(0o777))).expect("it is allowed");
+    for name in ["g/a", "shared/draft/notes"] {
+        pool.catalog(1, CatalogChange::Create { spec: spec(name, &[1]), mode: 0o600 })
+            .expect("it is allowed");
+    }
+    set(&mut pool, 1, 1).expect("it is allowed");
+    run(&mut pool, 1000);
+    pool.edit(1, Edit::Delete { name: "g".into(), recursive: true }).expect("it is allowed");
+    pool.edit(2, Edit::rename("shared/draft", "g")).expect("it is allowed");
+    try_to_take(&mut pool, 1100).is_ok()
+}
+
+#[test]
+fn shr1_a_strangers_move_to_a_deleted_name_pushes_no_snapshot_out() {
+    assert!(!follows_a_strangers_move(Pool::new(3)));
+    assert!(follows_a_strangers_move(Pool::not_finalized(3)), "release 0.4 replays it so");
+}
+
+/// Runs a schedule while the holders of an array's second version are lost.
+fn outlive_a_loss(pool: &mut Pool, keep: u32) -> ArrayId {
+    let array = pool.create(spec("g/a", &[100]));
+    set(pool, 1, keep).expect("it is allowed");
+    pool.write_on(array, 0..100, 1, &[0, 1, 2]);
+    run(pool, 1000);
+    pool.write_on(array, 0..100, 1, &[3, 4, 5]);
+    (3..6).for_each(|node| pool.expire(node));
+    [1100, 1200, 1300].into_iter().for_each(|now_s| run(pool, now_s));
+    array
+}
+
+#[test]
+fn opt2_the_last_snapshot_that_can_be_read_stays_until_it_has_a_sound_successor() {
+    for (keep, latest) in [(1, &["g@1300"][..]), (2, &["g@1200", "g@1300"])] {
+        let mut pool = Pool::new(6);
+        let array = outlive_a_loss(&mut pool, keep);
+        assert_eq!(snapshots(&pool), [&["g@1000"], latest].concat());
+        pool.write_on(array, 0..100, 1, &[0, 1, 2]);
+        run(&mut pool, 1400);
+        assert_eq!(snapshots(&pool), ["g@1300", "g@1400"][2 - keep as usize..]);
+    }
+    let mut pool = Pool::not_finalized(6);
+    outlive_a_loss(&mut pool, 1);
+    assert_eq!(snapshots(&pool), ["g@1300"], "release 0.4 replays it so");
+}

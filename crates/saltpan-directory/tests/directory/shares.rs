@@ -484,3 +484,30 @@ fn only_a_snapshot_is_restored_over_a_quota() {
         .unwrap();
     assert!(is_over_quota(it.share(".staging/r/1")));
 }
+
+#[test]
+fn opt5_a_user_is_at_the_limit_once_the_smallest_of_three_domains_is_full() {
+    for (mut pool, is_finalized) in [(Pool::new(1), true), (Pool::not_finalized(1), false)] {
+        for (node, domain) in (0..).zip("abcaabb".chars()) {
+            let mut join = pool.join_command(node);
+            let Command::Join { domain: own, .. } = &mut join else { unreachable!() };
+            *own = domain.into();
+            pool.must(join);
+            pool.must(Command::Ready { node: NodeId(node), incarnation: pool.incarnation(node) });
+        }
+        let safety = pool.status().safety;
+        assert_eq!([safety.usable_flash_bytes, safety.unusable_flash_bytes], [3 << 30, 4 << 30]);
+        let array = pool.create(spec("a", &[1 << 30]));
+        let mut fits = |start: u64| {
+            let txn = pool.lock(0, &[update(array, start..start + (1 << 24))]);
+            let extent = pool.extent(txn, 1 << 24, 1, &[0, 1, 2]);
+            matches!(
+                pool.apply(Command::Commit(pool.record(txn, array, start, &extent))),
+                Ok(Applied::Committed(_))
+            )
+        };
+        let all_fit = (0..1 << 30).step_by(1 << 24).all(&mut fits);
+        let is_at_limit = pool.status().users.values().any(|it| !it.at_limit.is_empty());
+        assert_eq!((all_fit, is_at_limit), (!is_finalized, is_finalized));
+    }
+}

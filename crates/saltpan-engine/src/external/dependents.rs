@@ -14,7 +14,8 @@ use saltpan_proto::old_files::{MAX_FILES_OF_CALL, OldFile, OldFiles};
 use saltpan_proto::{Error, Extent, Result, Series, SeriesId, schema};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::read::{is_under, table_of};
+use super::read::is_under;
+use super::tables::table_of;
 use crate::calls::{KEEP_TRYING_FOR, unpack};
 use crate::node::Node;
 use crate::shards::{FetchError, Location};

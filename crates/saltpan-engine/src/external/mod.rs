@@ -6,6 +6,7 @@
 //! - `streams`: how far to stage ahead of a reader.
 //! - `store`: the names and the chunks of the Zarr stores that the pool writes.
 
+mod damage;
 mod dependents;
 mod memo;
 mod read;
@@ -13,7 +14,9 @@ mod staging;
 pub(crate) mod state;
 pub(crate) mod store;
 mod streams;
+mod tables;
 
+pub(crate) use damage::recheck_for_ever;
 pub(crate) use dependents::{find_dependent, other_keepers};
 pub(crate) use read::{bytes_under, check_sample, read, read_runs, stage};
 pub(crate) use staging::{Purpose, StagingHandler, is_home, read_back, read_uncached};

@@ -11,13 +11,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use saltpan_proto::external::{
     Chunk, ChunkTable, Content, Run, Sample, SourceFault, SourceFile, Staged, StoredChunk,
 };
-use saltpan_proto::{BLOCK_BYTES, Error, Fill, Reason, Result, schema};
+use saltpan_proto::{BLOCK_BYTES, Error, Fill, Reason, Result};
 use saltpan_runtime::Buffer;
 
+use super::damage;
 use super::staging::{self, PIECE_BYTES, Purpose};
+use super::tables::table_of;
 use crate::calls::KEEP_TRYING_FOR;
 use crate::node::Node;
-use crate::shards::{Encoded, FetchError, Location, fetch_stored};
+use crate::shards::{Encoded, FetchError, Location};
 
 const WINDOWS_AT_ONCE: usize = 32;
 /// For each node that `stage` keeps busy.
@@ -43,6 +45,7 @@ pub(crate) fn read<'a>(
         let table = table_of(patience, node, location, &bytes).await?;
         let part = |chunk, bytes| staging::read(node, chunk, bytes).boxed();
         let read = assemble(&table, &bytes, windows(&table, &bytes), part).await;
+        let read = read.inspect_err(|fault| damage::suspect(node, location, bytes.clone(), fault));
         read.map(Encoded::verbatim).map_err(FetchError::Source)
     })
 }
@@ -87,7 +90,9 @@ pub(crate) async fn stage(
         table.runs(chunk, bytes, &mut |run| len += run.len);
         let is_kept = match table.stored(chunk).filter(|_| len > 0) {
             Some(stored) => {
-                staging::keep(node, stored, purpose).await.map_err(FetchError::Source)?
+                let kept = staging::keep(node, stored, purpose).await;
+                kept.inspect_err(|fault| damage::suspect(node, location, bytes.clone(), fault))
+                    .map_err(FetchError::Source)?
             }
             None => true,
         };
@@ -143,23 +148,6 @@ pub(crate) async fn check_sample(node: &Node, table: &ChunkTable, sample: &Sampl
         Err(SourceFault::Changed(why)) => Err(Error::bad_value(why)),
         Err(SourceFault::Unavailable(why)) => Err(Error::unavailable(why)),
     }
-}
-
-pub(super) async fn table_of(
-    patience: Duration,
-    node: &Arc<Node>,
-    location: &Arc<Location>,
-    wanted: &Range<u64>,
-) -> Result<Arc<ChunkTable>, FetchError> {
-    let load = async {
-        node.count("chunk_tables_fetched", 1);
-        let stored = fetch_stored(patience, node, location, wanted.clone()).await?;
-        let table = schema::decode::<ChunkTable>(&stored).ok().filter(|table| {
-            table.check(u64::from(u32::MAX)).is_ok() && table.span_bytes() == location.extent().len
-        });
-        table.map(Arc::new).ok_or_else(FetchError::undecodable)
-    };
-    node.external.tables.get(location.id(), load).await
 }
 
 /// Puts the `wanted` bytes of a table together, from what `part` gives for each of their `windows`.

@@ -32,6 +32,8 @@ pub(crate) struct External {
     pub streams: Streams,
     /// By archive, the stores that nothing maps and that may be the only copy, if this node looks after it.
     pub unmapped_stores: Mutex<BTreeMap<String, BTreeSet<String>>>,
+    /// The failed reads of stores that are being looked into, each by its extent and its first byte.
+    pub(super) suspects: Mutex<BTreeSet<(ExtentId, u64)>>,
     /// When a read last decoded each of some chunks that the flash did not take.
     pub(super) misses: Mutex<BTreeMap<ExtentId, Duration>>,
 }
@@ -48,6 +50,7 @@ impl External {
             encoding: ByteSemaphore::new(memory_bytes / 8),
             streams: Streams::new((memory_bytes / 4).min(1 << 30)),
             unmapped_stores: Mutex::default(),
+            suspects: Mutex::default(),
             misses: Mutex::default(),
         }
     }

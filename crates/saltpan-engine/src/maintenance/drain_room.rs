@@ -14,6 +14,7 @@ use saltpan_proto::{
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
+use super::absences::check_vote_can_move;
 use crate::calls::unpack;
 use crate::node::Node;
 use crate::shards::peer;
@@ -27,6 +28,7 @@ pub(crate) async fn check(node: &Node, drained: NodeId) -> Result<()> {
     let membership = unpack!(node.ask(Query::Membership).await?, Answer::Membership(it) => it)?;
     let status = unpack!(node.ask(Query::Status).await?, Answer::Status(it) => it)?;
     let (held, safety) = (status.held_bytes, status.safety);
+    check_vote_can_move(&membership, &safety, drained)?;
     let is_storing = membership.members.get(&drained).is_some_and(Member::is_storage_node);
     if !is_storing || safety.drains.contains_key(&drained) {
         return Ok(());

@@ -1,6 +1,7 @@
 //! Background work: deleting garbage, reporting what is damaged, and the
 //! leader's tasks.
 
+pub(crate) mod absences;
 mod collect;
 pub(crate) mod collect_stores;
 mod compact;
@@ -38,6 +39,7 @@ pub(crate) fn start(node: &Arc<Node>, handed_over: &BTreeSet<ShardKey>) {
     node.host.spawn(collect::audit_for_ever(node.clone()));
     node.host.spawn(handoff::hand_off_while_draining(node.clone()));
     node.host.spawn(salvage::salvage_for_ever(node.clone()));
+    node.host.spawn(crate::external::recheck_for_ever(node.clone()));
     node.host.spawn(scrub::scrub_for_ever(node.clone()));
     if node.config.flash_cache_bytes > 0 {
         node.host.spawn(crate::shards::rereads::expire_for_ever(node.clone()));

@@ -10,7 +10,7 @@ use saltpan_proto::{Axis, Declared, Error, ErrorKind, Index, Intent, Result};
 use saltpan_runtime::fake::World;
 use tokio::time::{Instant, sleep};
 
-use crate::pool::{Node, Pool, begin, create, user};
+use crate::pool::{Node, Pool, begin, create, read, user};
 
 const RANKS: usize = 90;
 /// So many that the leader logs one request at a time.
@@ -144,6 +144,7 @@ fn every_commit_of_a_barrier_succeeds_at_an_overloaded_directory() {
 }
 
 /// Writes what takes the network 20 s, and commits, `after` losing a holder if that is given.
+/// What has been confirmed must survive two more losses.
 fn commit_a_long_write(after: Option<Duration>) -> Result<()> {
     const BYTES: usize = 120 << 20;
     World::run(0, async |world| {
@@ -162,6 +163,12 @@ fn commit_a_long_write(after: Option<Duration>) -> Result<()> {
         let (called, within) = (Instant::now(), Duration::from_secs(10));
         let ended = txn.commit(within).await.map(drop);
         assert!(called.elapsed() <= within);
+        if ended.is_ok() {
+            let reader = begin(&nodes[1].engine, Intent::Read, 0..BYTES).await.unwrap();
+            nodes[2..4].iter().for_each(|node| node.host.kill());
+            pool.limit_bandwidth(1 << 40);
+            assert!(read(&reader).await.unwrap() == vec![1; BYTES], "two more losses cost bytes");
+        }
         ended
     })
 }
@@ -176,9 +183,9 @@ fn so_it_does_if_it_has_lost_a_holder_whose_shards_have_been_made_again() {
     commit_a_long_write(Some(Duration::from_secs(180))).unwrap();
 }
 
-/// To cut it anew for four nodes takes the network 30 s, and without that it would survive only one more loss.
+/// To cut it anew for four nodes takes about as long as the end call may. Without that it would survive only one more loss.
 #[test]
-fn it_is_refused_in_time_if_it_loses_a_holder_just_before_its_end() {
+fn it_is_protected_again_or_refused_in_time_if_it_loses_a_holder_just_before_its_end() {
     let ended = commit_a_long_write(Some(Duration::from_secs(2)));
-    assert!(matches!(ended, Err(Error { kind: ErrorKind::Refused, .. })), "{ended:?}");
+    assert!(matches!(ended, Ok(()) | Err(Error { kind: ErrorKind::Refused, .. })), "{ended:?}");
 }

@@ -344,3 +344,25 @@ fn wide_stripes_get_their_third_parity_back_and_survive_three_losses() {
         check(&nodes[0], 6).await.unwrap();
     });
 }
+
+#[test]
+fn opt10_a_hold_is_refused_if_the_pool_could_not_do_without_its_nodes() {
+    for racks in [2, 3] {
+        World::run(0, async |world| {
+            let in_racks =
+                move |it: Config| Config { domain: (it.node.0 % racks).to_string(), ..it };
+            let (_pool, nodes) = Pool::found(world, 9, in_racks).await;
+            fill(&nodes).await;
+            let hold = async |held: Vec<u32>| {
+                nodes[0].engine.hold(&operator(), held.into_iter().map(NodeId).collect(), 60).await
+            };
+            for rack in 0..racks {
+                let held = hold((0..9).filter(|it| it % racks == rack).collect()).await;
+                assert_eq!(held.is_ok(), racks == 3, "{held:?}");
+            }
+            assert_eq!(status(&nodes[0]).await.holds.len(), if racks == 3 { 9 } else { 0 });
+            hold(vec![3, 4]).await.unwrap();
+            hold((0..9).collect()).await.unwrap();
+        });
+    }
+}

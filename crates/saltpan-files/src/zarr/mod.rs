@@ -32,6 +32,7 @@ use crate::members::Lengths;
 use crate::movers::{Movers, Placed};
 use crate::paths::parent;
 use crate::shared_pin::SharedPin;
+use saltpan_proto::Usurper;
 
 /// How much of a packed array is read at a time, into memory beside the chunk's.
 const PACKED_PIECE_BYTES: usize = 2 << 20;
@@ -103,16 +104,11 @@ impl Subject {
         Ok(Self { id, placed: Movers::of(tree).placed(name, access, placement) })
     }
 
-    /// Anyone can take a name that has become free. So, as for a schedule of snapshots, it stands for
-    /// the same dataset only if it has the same id or owner as before, or is this user's. Nor may it have
-    /// been moved there by a user who could not have overwritten the earlier one.
+    /// Fails if the name no longer stands for the same dataset. See [`Usurper`].
     pub fn check_follows(&self, earlier: &Self, name: &str) -> Result<()> {
-        let (owner, before) = (self.placed.access.owner, earlier.placed.access);
-        let is_strangers = ![before.owner, rustix::process::geteuid().as_raw()].contains(&owner);
-        let now = match self.placed.usurper(before) {
-            _ if self.id == earlier.id => return Ok(()),
-            _ if is_strangers => format!("user {owner}'s"),
-            Some(uid) => format!("what user {uid} has moved there"),
+        let now = match self.placed.usurper(self.id, (earlier.id, earlier.placed.access)) {
+            Some(Usurper::Owner(uid)) => format!("user {uid}'s"),
+            Some(Usurper::Mover(uid)) => format!("what user {uid} has moved there"),
             None => return Ok(()),
         };
         Err(Error::not_found(format!(

@@ -144,6 +144,31 @@ fn a_drive_that_comes_back_brings_its_shards_back() {
 }
 
 #[test]
+fn dsk3_the_shards_of_a_drive_that_works_again_count_where_they_are() {
+    on_three_drives(async |drives| {
+        let used_files = || Vec::from_iter(drives.disks.iter().map(FakeDisk::files));
+        let (before, written) = (used_files(), drives.store.used_bytes());
+        drives.set_dead(0, true);
+        sleep(Duration::from_secs(20)).await;
+        let lost = drives.store.take_damaged();
+        assert_eq!((drives.failed(), lost.len()), (1, 12));
+        drives.store.delete(lost[0]);
+        drives.disks[1..].iter().for_each(|disk| disk.set_full(true));
+        drives.set_dead(0, false);
+        sleep(Duration::from_secs(5)).await;
+
+        assert_eq!(drives.counted(SHARDS).await.len(), 35);
+        assert!(
+            used_files() == before && drives.store.used_bytes() < written,
+            "nothing was copied"
+        );
+        drives.put_at_once(100..112).await;
+        drives.disks.iter().for_each(|disk| disk.set_full(false));
+        assert_eq!(drives.restart_with(&[0, 1, 2]).await.counted(0..112).await.len(), 47);
+    });
+}
+
+#[test]
 fn shards_are_copied_off_a_drive_that_can_only_be_read() {
     on_three_drives(async |drives| {
         drives.disks[2].set_failing_syncs(true);

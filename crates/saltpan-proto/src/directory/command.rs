@@ -3,14 +3,17 @@
 //! They are stored in the log: see [`schema`](crate::schema) before changing them.
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::{DrainMode, JointCommit, JointLock, Pin};
 use crate::job::JobAttempt;
 use crate::release::{Release, Upgrade};
 use crate::{
-    ArrayId, Axis, CatalogChange, Committed, Declared, Expected, Extent, Grid, Incarnation, Index,
-    NodeId, Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId, User, Version,
+    ArrayId, Axis, CatalogChange, Committed, Declared, Expected, Extent, ExtentId, Grid,
+    Incarnation, Index, NodeId, Outcome, Piece, Revision, Series, ShardKey, Source, Tile, TxnId,
+    User, Version,
 };
 
 /// One entry of the directory's log.
@@ -128,9 +131,26 @@ pub enum Command {
         #[serde(default)]
         seed: u64,
     },
+    /// The file of the chunk that has these `bytes` of an archived extent is damaged or gone, or reads again.
+    /// Status and schedules count them as lost meanwhile. Readers go on trying the file.
+    JudgeChunk { extent: ExtentId, bytes: Range<u64>, is_bad: bool },
 }
 
 impl Command {
+    /// Whether it commits or stages a program's writes.
+    pub fn is_commit(&self) -> bool {
+        matches!(
+            self,
+            Self::Commit(_)
+                | Self::LockAndCommit { .. }
+                | Self::CommitRevised { .. }
+                | Self::JointCommit(_)
+                | Self::Stage(_)
+                | Self::Publish { .. }
+                | Self::PublishRevised { .. }
+        )
+    }
+
     /// The change that it makes to the catalog, with or without conditions, and whose that is.
     pub fn catalog_change(&self) -> Option<(&User, &CatalogChange)> {
         match self {

@@ -133,8 +133,9 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// The members that may be made voters, besides one that is `leaving`. If there are enough
-    /// directory-only ones, then no other may, and the directory can outgrow the others' memory.
+    /// The members that may be made voters whatever the directory's size, besides one that is `leaving`. If
+    /// there are enough directory-only ones, then only they, and the directory can outgrow the others' memory.
+    /// Those others then only fill the places that are left, and only while it fits.
     pub fn electable(&self, leaving: Option<NodeId>) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.members.iter().map(|(&node, member)| (node, member));
         let staying =
@@ -144,6 +145,43 @@ impl Membership {
             .filter(|(_, it)| it.is_directory_only() && it.state != NodeState::Draining);
         let are_enough = directory_only.count() >= crate::VOTERS;
         staying.filter(move |(_, it)| !are_enough || it.is_directory_only())
+    }
+
+    /// The members that could hold a vote, whether or not they are up.
+    pub fn keepers(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+        self.members.iter().filter(|(_, it)| !it.keeps_nothing()).map(|(&node, it)| (node, it))
+    }
+
+    /// The flash of all storage nodes together.
+    pub fn offered_flash_bytes(&self) -> u64 {
+        self.flash_by_domain().values().fold(0, |sum, &bytes| sum.saturating_add(bytes))
+    }
+
+    /// How much of that can be filled. Each extent has shards in three failure domains or more, so no
+    /// domain takes over a third of the whole, and no two take over two thirds.
+    pub fn usable_flash_bytes(&self) -> u64 {
+        let mut sizes = Vec::from_iter(self.flash_by_domain().into_values());
+        sizes.sort_unstable();
+        let width = u64::from(TOLERATED_LOSSES) + 1;
+        let mut rest_bytes = self.offered_flash_bytes();
+        if sizes.len() < width as usize {
+            return rest_bytes;
+        }
+        let bounds = (0..width).map(|largest| {
+            let bound = u128::from(rest_bytes) * u128::from(width) / u128::from(width - largest);
+            rest_bytes = rest_bytes.saturating_sub(sizes.pop().unwrap_or(0));
+            bound
+        });
+        bounds.min().unwrap_or(0) as u64
+    }
+
+    fn flash_by_domain(&self) -> BTreeMap<&str, u64> {
+        let mut domains = BTreeMap::<_, u64>::new();
+        for member in self.members.values().filter(|it| it.is_storage_node()) {
+            let bytes = domains.entry(member.domain.as_str()).or_default();
+            *bytes = bytes.saturating_add(member.capacity_bytes);
+        }
+        domains
     }
 
     /// Where a node can be called. Nowhere if it is out of service and another has joined at its address

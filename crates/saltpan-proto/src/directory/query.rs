@@ -1,6 +1,7 @@
 //! Questions to the directory.
 #![allow(missing_docs, reason = "the variants explain their fields")]
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,9 +15,10 @@ use crate::receipts::{ReceiptPage, ReceiptQuery};
 use crate::schedule::{ScheduleInfo, ScheduleKey};
 use crate::status::{DirectoryStatus, LockCursor, LockPage};
 use crate::{
-    Access, ArrayId, ArrayInfo, ArrayListing, Declared, Doubt, Error, Grid, GroupInfo, Incarnation,
-    Index, NodeId, Opened, Outcome, Page, Piece, PinnedArray, Result, Series, SeriesId, SeriesKey,
-    ShardKey, SnapshotSummary, Tile, TileTable, TreePage, TxnId, User, Version,
+    Access, ArrayId, ArrayInfo, ArrayListing, Declared, Doubt, Error, Extent, Grid, GroupInfo,
+    Incarnation, Index, NodeId, Opened, Outcome, Page, Piece, PinnedArray, Result, Series,
+    SeriesId, SeriesKey, ShardKey, SnapshotSummary, Tile, TileTable, TreePage, TxnId, User,
+    Version,
 };
 
 /// A question. Each is answered by the [`Answer`] of the same name.
@@ -121,6 +123,10 @@ pub enum Query {
     Receipts { user: User, query: ReceiptQuery },
     /// The newest version that is known to be a day old. No receipt of a later write has expired.
     DayOld,
+    /// The name of an array with saved bytes that can be read now, and could not without these nodes.
+    NeededFrom(BTreeSet<NodeId>),
+    /// The chunks that are [judged](super::Command::JudgeChunk) bad, each as some bytes of an extent.
+    BadChunks,
 }
 
 /// The answer to a [`Query`].
@@ -178,6 +184,8 @@ pub enum Answer {
     Holders(HoldersPage),
     Receipts(ReceiptPage),
     DayOld(Version),
+    NeededFrom(Option<String>),
+    BadChunks(Vec<(Extent, Range<u64>)>),
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if

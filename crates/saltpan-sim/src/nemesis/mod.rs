@@ -112,6 +112,14 @@ impl Nemesis {
             return self.resume_without_some().await;
         }
         let domains = BTreeSet::from_iter(self.cluster.effective_domains()).len();
+        if scenario.has_random_roles
+            && scenario.has_two_to_spare()
+            && domains == scenario.nodes
+            && self.rng.percent(40)
+        {
+            self.lose_two_for_good().await?;
+            return self.strike_all_tolerated().await;
+        }
         match self.rng.index(20) {
             0..=2 => self.black_out().await,
             8..=10 if scenario.has_rarities => self.fill_all_disks().await,
@@ -325,6 +333,9 @@ impl Nemesis {
             losers.push(self.aim.choose().await);
         }
         self.cluster.excuse(Excuse::Outage);
+        if losers.len() == 2 && !self.cluster.scenario.has_witness() {
+            self.cluster.accepts_recoveries.store(true, Relaxed);
+        }
         for _ in 0..[1, 1, 2][self.rng.index(3)] {
             self.aim.await_commit().await;
             self.announce("BlackOut", format_args!("{losers:?} come back wrong"));

@@ -8,12 +8,14 @@ mod slow_leader;
 mod voter_monitor;
 mod watermark_flush;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use raft::ReadState;
 use saltpan_directory::Scheduler;
 use saltpan_proto::directory::{Applied, Heartbeat, Maintenance};
-use saltpan_proto::{Error, NodeId};
+use saltpan_proto::safety::may_commit;
+use saltpan_proto::{Error, NodeId, VOTERS, schema};
 use saltpan_runtime::Caller;
 
 use self::announcer::Announcer;
@@ -33,7 +35,7 @@ use super::transport::Transport;
 use crate::identity::Sender;
 use crate::inbox::{Responder, decline};
 use crate::position::Position;
-use crate::wire::{Admission, Attested, Reply, Submission};
+use crate::wire::{Admission, Attested, Record, Reply, Submission};
 
 /// Lasts for one term. Dropping it tells every waiting caller to try again.
 #[derive(Default)]
@@ -81,6 +83,10 @@ impl Leadership {
         {
             let why = format!("this process has not joined the pool as node {node}");
             return drop(responder.send(Reply::Applied(Err(Error::unavailable(why)))));
+        }
+        // Its sender tries again, so a commit waits for the votes that are on their way.
+        if has_too_few_voters(state) && is_commit(&submission) {
+            return decline(responder);
         }
         self.pipeline.submit(submission, responder);
     }
@@ -316,4 +322,14 @@ impl Leadership {
     fn round_name(&self) -> Vec<u8> {
         [self.term.to_le_bytes(), self.rounds.to_le_bytes()].concat()
     }
+}
+
+/// As after a rebuild, which starts from one.
+fn has_too_few_voters(state: &StateMachine) -> bool {
+    let voters = state.voter_set.groups().map(BTreeSet::len).max().unwrap_or(0);
+    voters < VOTERS && !may_commit(voters, state.directory.membership().keepers().count())
+}
+
+fn is_commit(submission: &Submission) -> bool {
+    matches!(schema::decode(&submission.record), Ok(Record::Command(command, _)) if command.is_commit())
 }

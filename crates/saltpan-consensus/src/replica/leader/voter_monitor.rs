@@ -10,7 +10,7 @@ use saltpan_proto::directory::NodeState;
 use saltpan_proto::{NodeId, schema};
 
 use crate::lineage::{Branch, Cause};
-use crate::reconfiguration::{Observation, Step, electorate};
+use crate::reconfiguration::{Observation, Step, electorate, too_small};
 use crate::replica::context::Context;
 use crate::replica::raft_node::RaftNode;
 use crate::replica::state_machine::StateMachine;
@@ -62,7 +62,8 @@ impl VoterMonitor {
         if raft.raw.raft.has_pending_conf() || raft.raw.raft.lead_transferee.is_some() {
             return;
         }
-        let observation = Observation { leader: cx.node(), voter_set, membership, lost, caught_up };
+        let (leader, too_small) = (cx.node(), &too_small(&state.directory, voter_set));
+        let observation = Observation { leader, voter_set, membership, lost, too_small, caught_up };
         let Some(step) = observation.next_step() else { return };
         tracing::info!(leader = %cx.node(), ?step, "changing the directory's voters");
         if let Step::HandOver(successor) = step {
