@@ -45,6 +45,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [whose-job-this-is](whose-job-this-is.md) | Which of a process's variables are its launcher's, and which record is its job's? |
 | [ending-an-attempt](ending-an-attempt.md) | How is an earlier attempt kept from running, and from the job's files? |
 | [what-the-check-cannot-see](what-the-check-cannot-see.md) | Which of libraries' objects may the check of variables pass over? |
+| [following-files](following-files.md) | How does a restart know whose bytes a file has, and where an input stood? |
 | [reading-a-step-back](reading-a-step-back.md) | Where do a read-back's seconds go, with real ranks? Also the last planted bugs, and the barrier. |
 | [lattices](lattices.md) | How do a barrier's locks and commits cost the leader little, and keep it busy? Also KN24, RCD4 and LED4. |
 | [many-ranks](many-ranks.md) | What does a step cost with a rank on every core, and how do ranks share extents? |
@@ -803,6 +804,14 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [SCI5](bug-SCI5-windows-figures-and-tables-were-forgotten.md) | A restart forgot shared windows, figures and tables |
 | [SCI6](bug-SCI6-locked-arrays-were-forgotten.md) | A restart forgot locked arrays and netCDF attributes |
 | [SCI4](bug-SCI4-a-late-import-survived-one-crash.md) | A job that imports in a step survived only one crash |
+| [K107](bug-K107-a-restart-took-another-writers-lines.md) | A restart took another writer's lines out of a file |
+| [K107b](bug-K107b-a-rollback-cut-before-it-kept.md) | A rollback on a full disk cut bytes before it had kept them |
+| [K108](bug-K108-lost-output-was-not-noticed.md) | A restart did not notice that committed output was lost |
+| [K116](bug-K116-unseen-writes-were-made-twice.md) | Writes that the library did not see were made twice |
+| [K117](bug-K117-sizes-and-dates-were-no-inputs.md) | A file's size or date was no input |
+| [K118](bug-K118-an-open-input-started-again.md) | A restart read an open input from its start again |
+| [STP8](bug-STP8-old-and-new-input-rows-were-mixed.md) | A restart mixed an input's old and new values |
+| [STP9](bug-STP9-workers-arrays-were-not-followed.md) | A job was carried on over a restored array that its workers wrote |
 | [RUN3](bug-RUN3-variables-not-looked-at.md) | Some variables were never looked at |
 | [RUN4](bug-RUN4-listings-and-attributes.md) | A listing or an attribute showed the job's own later changes |
 | [RUN5](bug-RUN5-drain-of-a-value-read-back.md) | A drain ended a job that read a value back over two loops |

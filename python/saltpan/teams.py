@@ -9,7 +9,7 @@ is printed again.
 preloaded library saves what is needed. A call fails, and changes nothing, if there is no room for
 that. Nothing is saved or undone in `repeatable`.
 
-- A new file, link or folder is taken away, and an append is cut back.
+- A new file, link or folder is taken away, and an append is cut back, unless others have appended.
 - A file that was removed, renamed or replaced is put back, from a hard link or a copy.
 - One that was emptied, written in place or mapped shared is put back from a copy.
 - A write through a link is undone in the file that the link leads to.
@@ -17,9 +17,10 @@ that. Nothing is saved or undone in `repeatable`.
 - A step cannot move a folder that it has not made. Move its files.
 
 The undo log is in the folder where the job starts, or in `$HOME` if that is read-only. Rank 0
-undoes the files, and a rank that was only paused can change none afterwards. An output that
-something else has replaced by one as long is not noticed. A rank follows the lengths of its latest
-128 outputs, 65,536 looks for files before a loop, and 32 MiB of calls in a step.
+undoes the files, and a rank that was only paused can change none afterwards. It also lists the
+outputs, with a digest of up to 64 KiB of each. A rank follows 4,096 outputs and 32 MiB of calls in
+a step, and 65,536 looks for files before a loop. A child gets the library back if it is started in
+a step with another environment, unless that has `SALTPAN_REPEATABLE=1`.
 
 Libraries' own files are exempt, and so are never undone: those in system folders, the hidden
 folders of `$HOME`, `.git`, `.cache`, `.config`, Python's packages, MPI's session folders, and the
@@ -45,6 +46,7 @@ from saltpan import _native
 from saltpan._masks import hides_values
 from saltpan._repeatable import repeatable
 from saltpan._restarts import files, snapshots, stdin
+from saltpan._restarts.positions import Positions
 from saltpan._restarts.stack import Maker, Stack
 from saltpan._restarts.variables import Variables
 from saltpan._team_messages import exchange
@@ -107,6 +109,7 @@ class Team:
         "__dict__",
         "__weakref__",
         "_native",
+        "_positions",
         "_state",
         "_unloaded_state",
         "_variables",
@@ -122,6 +125,7 @@ class Team:
         if is_checked:
             files.watch()
         self._variables = Variables(native, self._state, vars(self)) if is_checked else None
+        self._positions = Positions(native)
         native.set_variables("checked")
         self.rank, self.size = native.rank, native.size
 
@@ -272,6 +276,7 @@ class Team:
         place = stack.identity() if stack else 0
         has_run = self._native.begin_loop(_connection(), count, place, save_every)
         watches_stdin = bool(stack and self._variables and "stdin" not in self._variables.transient)
+        positions = self._positions if stack and count and not self._variables else None
         is_committed = False
 
         def finish(frame: FrameType) -> None:
@@ -279,6 +284,8 @@ class Team:
             self._hand_over_state()
             if stack and self._variables and not is_committed:
                 self._variables.commit(stack, is_last=True, finish=frame)
+            if positions and not is_committed:
+                positions.commit()
             self._native.finish()
             is_committed = True
 
@@ -286,6 +293,8 @@ class Team:
             self._load_state()
             if stack and self._variables:
                 self._variables.enter(stack, read)
+            if positions:
+                positions.enter()
             self._state.enter_loop()
             if has_run:
                 self._state.restore(self._native.state(_STATE_KEY))
@@ -307,6 +316,8 @@ class Team:
                 passed = self._native.pass_step()
                 if stack and self._variables and not is_committed and not passed:
                     self._variables.commit(stack, is_last=step.number + 1 == count)
+                if positions and not is_committed and not passed:
+                    positions.commit()
                 begun = passed or self._native.next_step()
             is_committed = True
         finally:

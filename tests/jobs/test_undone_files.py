@@ -202,7 +202,8 @@ def test_ranks_that_share_files_and_their_output_get_each_step_once(stand_ins, h
     assert not list(here.glob(".saltpan-undo-*"))
 
 
-def test_what_someone_else_wrote_is_left_or_set_aside(stand_ins, here):
+def test_what_someone_else_wrote_is_left(stand_ins, here):
+    """K107."""
     code = """
         for step in team.steps(2):
             for name in ["rows", "first"][: 2 - step.number]:
@@ -210,14 +211,20 @@ def test_what_someone_else_wrote_is_left_or_set_aside(stand_ins, here):
                     f.write("row ")
             step.number and os.environ["DIE"] and os.kill(os.getpid(), 9)
     """
-    assert run(stand_ins, name := secrets.token_hex(4), python(code), DIE="1") == 137
+    name = secrets.token_hex(4)
+    assert run(stand_ins, name, python(code), DIE="1") == 137
     for it in "rows", "first":
         with open(it, "a") as f:
             f.write("other ")
+    with restartable(stand_ins, 1, python(code), "--name", name, DIE="") as job:
+        status, refusal = failure(job)
+    assert (status, (here / "rows").read_text()) == (1, "row row other ")
+    assert "appended 4 bytes" in refusal
+    (here / "rows").write_text("row other ")
+    os.remove(refusal.partition('delete "')[2].partition('"')[0])
     assert run(stand_ins, name, python(code), DIE="") == 0
     assert (here / "first").read_text() == "row other "
-    assert (here / "rows").read_text() == "row row "
-    assert [it.read_text() for it in here.glob(".saltpan-undone-*/*/rows*")] == ["row other "]
+    assert (here / "rows").read_text() == "row other row "
 
 
 def test_files_on_another_file_system_are_put_back(stand_ins, here):

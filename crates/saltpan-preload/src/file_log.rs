@@ -14,13 +14,13 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use libc::{AT_FDCWD, syscall};
 use saltpan_proto::preload::{
-    FileUse, LIBRARY_PLACES, REPEATABLE_VARIABLE, Shown, UNDO_BASE_OFFSET, inherited_file_log,
-    is_in_hidden_folder, is_of_the_system,
+    FileUse, Hint, LIBRARY_PLACES, REPEATABLE_VARIABLE, Shown, UNDO_BASE_OFFSET,
+    inherited_file_log, is_in_hidden_folder, is_of_the_system,
 };
 
 use crate::support::{describe, keeping_errno, path_of, warn};
 use crate::undo::{Change, Claim};
-use crate::{attempt, first_write, next, stdio, syscalls, undo};
+use crate::{appends, attempt, exec, first_write, next, stdio, syscalls, undo};
 
 /// Records are dropped while so much is unread, as all is after a job's last loop. Reads and looks go first.
 const MAX_UNREAD_BYTES: i64 = 32 << 20;
@@ -74,6 +74,7 @@ extern "C" fn inherit() {
         IS_REPEATABLE
             .store(std::env::var_os(REPEATABLE_VARIABLE).is_some_and(|it| it == "1"), SeqCst);
         std::sync::LazyLock::force(&LIBRARY_PLACES);
+        exec::find_own_path();
         SEES_STREAMS.fetch_or(stdio::wrap_writes(), SeqCst);
         LOG.iter().zip(log).for_each(|(to, it)| to.store(it, SeqCst));
         keeping_errno(|| with_log(i64::MAX, attempt::follow));
@@ -85,7 +86,9 @@ pub extern "C" fn start(is_late: bool) {
     inherit();
     if is_late {
         WRAP.call_once(|| {
-            next::wrap_direct_calls(&[CALLS, first_write::CALLS, &syscalls::WRITES].concat())
+            next::wrap_direct_calls(
+                &[CALLS, exec::CALLS, first_write::CALLS, &syscalls::WRITES].concat(),
+            )
         });
     }
 }
@@ -103,7 +106,8 @@ pub fn of_flags(flags: usize) -> Change {
     };
     // Direct I/O may reach the kernel by a ring, and so pass no wrapper.
     let may_only_read = flags as c_int & (libc::O_ACCMODE | libc::O_DIRECT) == libc::O_RDWR;
-    Change { may_only_read, ..Change::new(kind, flags as c_int & libc::O_CREAT != 0) }
+    let is_counted = kind == FileUse::Append && flags as c_int & libc::O_DIRECT == 0;
+    Change { may_only_read, is_counted, ..Change::new(kind, flags as c_int & libc::O_CREAT != 0) }
 }
 
 /// What `fopen` does with this mode.
@@ -119,7 +123,8 @@ pub unsafe fn of_mode(mode: usize) -> Change {
         [b'r', rest @ ..] if !rest.contains(&b'+') => FileUse::Read,
         _ => FileUse::Write,
     };
-    Change { may_only_read: true, ..Change::new(kind, !mode.starts_with(b"r")) }
+    let is_counted = kind == FileUse::Append;
+    Change { may_only_read: true, is_counted, ..Change::new(kind, !mode.starts_with(b"r")) }
 }
 
 /// Makes a call that gives -1 if it fails, and logs it otherwise.
@@ -206,7 +211,30 @@ pub fn is_saved_through(file: c_int) -> bool {
     is_saved
 }
 
-fn read_base(to: &mut [u8]) {
+/// The three numbers by which a child finds the rank's log.
+pub fn place() -> [u64; 3] {
+    LOG.each_ref().map(|it| it.load(SeqCst))
+}
+
+/// Does some work with the numbers that name the undo log, if one is kept.
+pub fn in_undo_log<T>(work: impl FnOnce([u64; 3]) -> T) -> Option<T> {
+    let [pool, record, next] = shown().undo_log.each_ref().map(|it| it.load(SeqCst));
+    next.checked_sub(1).map(|step| work([pool, record, step]))
+}
+
+/// Whether a restart would undo a change that is made now.
+pub fn is_undone() -> bool {
+    let shown = shown();
+    shown.undo_log[2].load(SeqCst) != 0 && !is_excused(&shown)
+}
+
+/// The kernel must have read the path.
+pub fn hint(kind: Hint, (dir, path): Place) {
+    // SAFETY: it is a C string, then.
+    in_undo_log(|log| undo::hint(kind, (dir, unsafe { CStr::from_ptr(path) }), log, read_base));
+}
+
+pub fn read_base(to: &mut [u8]) {
     let (to, len) = (to.as_mut_ptr(), to.len() - UNDO_BASE_OFFSET);
     // SAFETY: there is room for that much of the log.
     with_log(i64::MAX, |log| unsafe { syscall(libc::SYS_pread64, log, to, len, UNDO_BASE_OFFSET) });
@@ -228,7 +256,13 @@ fn saved(
             describe(dir, path).is_none()
                 && std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
         };
-        if next == 0 || is_excused(&shown) || path.is_null() || is_bad() {
+        if next == 0 || path.is_null() || is_bad() {
+            return Ok(None);
+        }
+        if is_excused(&shown) {
+            if change.changes_bytes() {
+                hint(Hint::Free, (dir, path));
+            }
             return Ok(None);
         }
         // SAFETY: the kernel has read the path.
@@ -251,10 +285,9 @@ fn withdraw(claim: Option<Claim>) {
 
 /// Whether an open is of a file that exists, and is to count as a write only once something is written.
 fn is_deferred(change: Change, before: Option<&libc::stat>) -> bool {
-    let is_undone = |shown: Shown| shown.undo_log[2].load(SeqCst) != 0 && !is_excused(&shown);
     (change.kind == FileUse::Write && change.may_only_read && SEES_STREAMS.load(SeqCst))
         && before.is_some_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFREG)
-        && is_undone(keeping_errno(shown))
+        && keeping_errno(is_undone)
 }
 
 type Place = (c_int, *const c_char);
@@ -284,6 +317,14 @@ unsafe fn logged_if(
         }
     }
     let is_deferred = is_deferred(change, before.as_ref());
+    // A count is kept by name.
+    let is_countable = |it: &libc::stat| {
+        it.st_mode & libc::S_IFMT == libc::S_IFREG && it.st_nlink == 1 && !appends::is_open(it)
+    };
+    let is_counted = change.is_counted
+        && SEES_STREAMS.load(SeqCst)
+        && keeping_errno(|| is_undone() && before.as_ref().is_none_or(is_countable));
+    let change = Change { is_counted, ..change };
     let kind = if is_deferred { FileUse::Read } else { kind };
     let claim =
         if kind == FileUse::Read { Some(None) } else { saved(change, (dir, path), is_excused) };
@@ -292,6 +333,7 @@ unsafe fn logged_if(
     let descriptor = descriptor_of(result);
     match descriptor {
         Some(file) if is_deferred => first_write::defer(file),
+        Some(file) if is_counted => first_write::count_writes(file),
         Some(_) => {}
         None => withdraw(claim),
     }
@@ -372,7 +414,7 @@ fn note(kind: FileUse, dir: c_int, path: &CStr, before: Option<libc::stat>) -> O
 
 /// The log's process may have ended or closed it, so whatever has its number now is checked first.
 fn with_log(most_unread_bytes: i64, call: impl FnOnce(c_long) -> c_long) -> Option<()> {
-    let ([pid, number, inode], mut link) = (LOG.each_ref().map(|it| it.load(SeqCst)), [0u8; 64]);
+    let ([pid, number, inode], mut link) = (place(), [0u8; 64]);
     match pid == u64::from(std::process::id()) {
         true => write!(&mut link[..], "/proc/thread-self/fd/{number}").ok()?,
         false => write!(&mut link[..], "/proc/{pid}/fd/{number}").ok()?,

@@ -8,18 +8,20 @@ use std::ffi::{CStr, c_int, c_void};
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use libc::syscall;
-use saltpan_proto::preload::FileUse;
+use saltpan_proto::preload::{FileUse, Hint};
 
 use crate::next::{Next, interpose};
 use crate::support::keeping_errno;
 use crate::undo::Change;
-use crate::{attempt, file_log};
+use crate::{appends, attempt, file_log};
 
 // From fcntl.h.
 const F_SETSIG: c_int = 10;
 const F_GETSIG: c_int = 11;
 /// The mark is a description's signal for I/O, which a regular file never sends. Linux has no use for this one.
 const MARK: c_int = libc::SIGSTKFLT;
+/// The mark of [`appends`].
+const COUNTED: c_int = libc::SIGPWR;
 
 #[rustfmt::skip]
 pub const CALLS: &[&CStr] = &[
@@ -35,20 +37,40 @@ fn set(file: c_int, signal: c_int) -> bool {
 
 /// Has a file that was just opened saved before its first write, or else now.
 pub fn defer(file: c_int) {
+    keeping_errno(|| file_log::hint(Hint::Opened, (file, c"".as_ptr())));
     if !set(file, MARK) {
         file_log::is_saved_through(file);
+    }
+}
+
+/// Has the writes to a file that was just opened to append counted.
+pub fn count_writes(file: c_int) {
+    if !set(file, COUNTED) {
+        keeping_errno(|| appends::count(file, None));
     }
 }
 
 /// Call it before a write through this descriptor. If it is false, `errno` is set, and the write must fail.
 #[inline]
 pub fn may_write(file: c_int) -> bool {
-    // SAFETY: the call takes no memory.
-    let is_marked = || unsafe { syscall(libc::SYS_fcntl, file, F_GETSIG) == MARK.into() };
+    may_add(file, || None)
+}
+
+/// Likewise, for one whose length may be known.
+#[inline]
+pub fn may_add(file: c_int, bytes: impl FnOnce() -> Option<usize>) -> bool {
     if !file_log::is_kept() {
         return true;
     }
-    if !keeping_errno(is_marked) {
+    // SAFETY: the call takes no memory.
+    let mark = keeping_errno(|| unsafe { syscall(libc::SYS_fcntl, file, F_GETSIG) }) as c_int;
+    if mark == COUNTED
+        && attempt::may_write(file)
+        && !keeping_errno(|| appends::count(file, bytes()))
+    {
+        set(file, 0);
+    }
+    if mark != MARK {
         return attempt::may_write(file);
     }
     let is_saved = file_log::is_saved_through(file);

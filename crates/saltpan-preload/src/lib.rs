@@ -13,10 +13,12 @@
 
 mod advice;
 mod aio;
+mod appends;
 mod attempt;
 mod bounce;
 mod callers;
 mod client;
+mod exec;
 mod file_log;
 mod first_write;
 mod fork;

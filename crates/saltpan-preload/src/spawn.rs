@@ -5,6 +5,7 @@ use std::ffi::{CStr, c_char, c_int};
 
 use libc::{AT_FDCWD, O_PATH};
 
+use crate::exec::{List, starting};
 use crate::file_log::{is_kept, logged, of_flags};
 use crate::next::interpose;
 use crate::undo::{Change, open};
@@ -79,7 +80,7 @@ unsafe fn logging(actions: &[Action], from: usize, spawn: &dyn Fn() -> c_int) ->
     unsafe {
         let Open { path, flags, .. } = actions[at].operands.open;
         // The parent has no descriptor to mark, so the saving cannot wait for the first write.
-        let change = Change { may_only_read: false, ..of_flags(flags as usize) };
+        let change = Change { may_only_read: false, is_counted: false, ..of_flags(flags as usize) };
         let mut result = 0;
         with_folder(&actions[..at], AT_FDCWD, &mut |dir| {
             // A spawn that fails may have emptied the file already, so the open always counts.
@@ -95,13 +96,36 @@ unsafe fn logging(actions: &[Action], from: usize, spawn: &dyn Fn() -> c_int) ->
     }
 }
 
+/// # Safety
+/// They must be what `posix_spawn` takes.
+unsafe fn spawning(
+    program: (*const c_char, bool),
+    actions: *const Actions,
+    given: List,
+    spawn: impl Fn(List) -> c_int,
+) -> c_int {
+    // SAFETY: the caller's promise.
+    unsafe {
+        starting(program, given, |variables| {
+            match actions.as_ref().filter(|it| is_kept() && it.used > 0) {
+                Some(it) => {
+                    logging(std::slice::from_raw_parts(it.first, it.used as usize), 0, &|| {
+                        spawn(variables)
+                    })
+                }
+                None => spawn(variables),
+            }
+        })
+    }
+}
+
 interpose! {
-    ["posix_spawn", "posix_spawnp"]
-    next(a: usize, b: usize, actions: *const Actions, d: usize, e: usize, f: usize) -> c_int {
-        let spawn = || next(a, b, actions, d, e, f);
-        match actions.as_ref().filter(|it| is_kept() && it.used > 0) {
-            Some(it) => logging(std::slice::from_raw_parts(it.first, it.used as usize), 0, &spawn),
-            None => spawn(),
-        }
+    ["posix_spawn"]
+    next(a: usize, program: *const c_char, actions: *const Actions, d: usize, e: usize, given: List) -> c_int {
+        spawning((program, false), actions, given, |variables| next(a, program, actions, d, e, variables))
+    }
+    ["posix_spawnp"]
+    next(a: usize, program: *const c_char, actions: *const Actions, d: usize, e: usize, given: List) -> c_int {
+        spawning((program, true), actions, given, |variables| next(a, program, actions, d, e, variables))
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use libc::FILE;
 
-use crate::first_write::may_write;
+use crate::first_write::may_add;
 use crate::support::keeping_errno;
 use crate::syscalls::{appends, write_whole_if};
 use crate::transfer::{in_view, is_seekable};
@@ -55,7 +55,9 @@ unsafe extern "C-unwind" fn write(file: *mut FILE, from: *mut c_void, len: isize
     // SAFETY: as in `read`.
     unsafe {
         let next = std::mem::transmute::<usize, Transfer>(WRITE.load(SeqCst));
-        if crate::file_log::is_kept() && !may_write(keeping_errno(|| libc::fileno(file))) {
+        if crate::file_log::is_kept()
+            && !may_add(keeping_errno(|| libc::fileno(file)), || len.try_into().ok())
+        {
             // The C library's own function fails likewise.
             *file.cast::<c_int>() |= ERROR_SEEN;
             return 0;

@@ -4,7 +4,7 @@ use std::ffi::{CStr, c_int, c_uint, c_void};
 
 use libc::{iovec, mmsghdr, msghdr, off_t, sockaddr, socklen_t, timespec};
 
-use crate::first_write::may_write;
+use crate::first_write::{may_add, may_write};
 use crate::next::interpose;
 use crate::staging::PIECE_BYTES;
 use crate::support::{pthread_testcancel, socket_option, uncancelled};
@@ -165,7 +165,7 @@ interpose! {
         })
     }
     ["write"] next(file: c_int, from: Buffer, len: usize) -> isize {
-        if !may_write(file) {
+        if !may_add(file, || Some(len)) {
             return -1;
         }
         let Some(parts) = in_view(from, len) else { return next(file, from, len) };
@@ -178,7 +178,7 @@ interpose! {
         bounce::read(&parts, true, |to, len, done| next(file, to, len, after(at, done)))
     }
     ["pwrite", "pwrite64"] next(file: c_int, from: Buffer, len: usize, at: off_t) -> isize {
-        if !may_write(file) {
+        if !may_add(file, || Some(len)) {
             return -1;
         }
         let Some(parts) = in_view(from, len) else { return next(file, from, len, at) };
@@ -192,7 +192,8 @@ interpose! {
         })
     }
     ["writev"] next(file: c_int, list: *const iovec, count: c_int) -> isize {
-        if !may_write(file) {
+        let each = (0..count.max(0) as usize).map(|at| (*list.add(at)).iov_len);
+        if !may_add(file, || Some(each.fold(0, usize::saturating_add))) {
             return -1;
         }
         let Some(parts) = any_in_view(list, count) else { return next(file, list, count) };

@@ -11,7 +11,9 @@ use std::hash::{DefaultHasher, Hasher};
 use std::io::{Cursor, Error, ErrorKind, Result, Write};
 
 use libc::{AT_FDCWD, O_NOFOLLOW, O_PATH, S_IFDIR, S_IFLNK, S_IFMT, S_IFREG, syscall};
-use saltpan_proto::preload::{FileUse, UNDO_PREFIX, Was, is_of_the_system};
+use saltpan_proto::preload::{
+    COUNTED_CLAIM, FileUse, HINTS_SUFFIX, Hint, UNDO_PREFIX, Was, is_of_the_system,
+};
 
 use crate::support::{describe, path_of, warn_in_parts};
 
@@ -34,6 +36,8 @@ pub struct Change {
     pub sets_rights: bool,
     /// Whether it maps a file that has been saved, so that later stores pass no wrapper.
     pub maps: bool,
+    /// Whether it opens the file only to append, by writes that will be counted.
+    pub is_counted: bool,
 }
 
 impl Change {
@@ -46,6 +50,7 @@ impl Change {
             has_made: false,
             sets_rights: false,
             maps: false,
+            is_counted: false,
         }
     }
 
@@ -60,6 +65,13 @@ impl Change {
             links: true,
             ..Self::new(if follows { FileUse::Write } else { FileUse::Move }, false)
         }
+    }
+
+    /// Whether a name that exists may lose its bytes by it, or get others.
+    pub fn changes_bytes(self) -> bool {
+        !(self.links
+            || self.sets_rights
+            || matches!(self.kind, FileUse::MakeFolder | FileUse::Create))
     }
 
     fn writes(self) -> bool {
@@ -83,12 +95,12 @@ impl Drop for Descriptor {
 }
 
 /// A short name that ends in a zero.
-struct Name([u8; 80]);
+struct Name([u8; 96]);
 
 impl Name {
     fn of(text: Arguments<'_>) -> Self {
-        let mut name = [0; 80];
-        let _ = name[..79].as_mut().write_fmt(text);
+        let mut name = [0; 96];
+        let _ = name[..95].as_mut().write_fmt(text);
         Self(name)
     }
 
@@ -100,6 +112,10 @@ impl Name {
 
     fn of_file(file: &libc::stat, ending: &str) -> Self {
         Self::of(format_args!("{}-{}.{ending}", file.st_dev, file.st_ino))
+    }
+
+    fn of_log([pool, record, step]: [u64; 3], suffix: &str) -> Self {
+        Self::of(format_args!("{UNDO_PREFIX}{pool:x}-{record:x}-{step}{suffix}"))
     }
 
     fn of_own_folder(folder: &libc::stat) -> Self {
@@ -200,7 +216,11 @@ pub struct Claim {
 }
 
 impl Claim {
-    fn name(path: &CStr) -> Name {
+    fn name(path: &CStr, is_counted: bool) -> Name {
+        Self::own_entry(path, if is_counted { COUNTED_CLAIM } else { ".by" })
+    }
+
+    fn own_entry(path: &CStr, ending: &str) -> Name {
         // SAFETY: the kernel gives each program 16 random bytes, and the call takes nothing.
         let (program, thread) = unsafe {
             let random = libc::getauxval(libc::AT_RANDOM) as *const [u8; 16];
@@ -209,7 +229,7 @@ impl Claim {
         // Those bytes also guard the stack, so only their hash is shown.
         let mut hasher = DefaultHasher::new();
         hasher.write(program.map_or(&[], |it| it));
-        let ending = Name::of(format_args!("{:x}-{thread}.by", hasher.finish() as u32));
+        let ending = Name::of(format_args!("{:x}-{thread}{ending}", hasher.finish() as u32));
         Name::of_path(path.to_bytes(), ending.text().to_str().unwrap_or_default())
     }
 
@@ -230,7 +250,7 @@ impl Claim {
 pub fn save(
     change: Change,
     place: (c_int, &CStr),
-    [pool, record, step]: [u64; 3],
+    numbers: [u64; 3],
     read_base: impl FnOnce(&mut [u8]),
 ) -> Result<Option<Claim>> {
     let mut real = [0; PATH_BYTES];
@@ -249,13 +269,13 @@ pub fn save(
         (Some(S_IFDIR), _) if takes_name || change.sets_rights => Was::Folder,
         _ => return Ok(None),
     };
-    let folder = Name::of(format_args!("{UNDO_PREFIX}{pool:x}-{record:x}-{step}"));
+    let folder = Name::of_log(numbers, "");
     // SAFETY: the call takes no memory.
     let reads = |file: c_int| unsafe { syscall(libc::SYS_fcntl, file, libc::F_GETFL) } as c_int
         & (libc::O_ACCMODE | libc::O_DIRECT | O_PATH) == libc::O_RDWR;
     let source = place.1.is_empty().then_some(place.0).filter(|&it| reads(it));
     let saved = Log::open(folder.text(), read_base).and_then(|log| {
-        let log = Log { source, ..log };
+        let log = Log { source, is_counted: change.is_counted, ..log };
         let is_named = |file: &libc::stat| {
             describe(AT_FDCWD, real.as_ptr()).is_some_and(|it| it.st_ino == file.st_ino)
         };
@@ -281,7 +301,9 @@ pub fn save(
             _ => log.save(kind, real, was, found),
         }
     });
-    let saved = saved.map(|is_new| is_new.then(|| Claim { log: folder, name: Claim::name(real) }));
+    let saved = saved.map(|is_new| {
+        is_new.then(|| Claim { log: folder, name: Claim::name(real, change.is_counted) })
+    });
     saved.inspect_err(|error| {
         let why: &[u8] = match error.raw_os_error() {
             None => b" is a folder that this step has not made, and a restart could not undo its move; \
@@ -292,6 +314,63 @@ pub fn save(
         };
         warn_in_parts(&[b"NotRepeatable: ", real.to_bytes(), why]);
     })
+}
+
+/// Adds to the thread's count for a file, or with no number gives that up. False once it is given up.
+#[inline(never)]
+pub fn count_append(
+    file: c_int,
+    bytes: Option<usize>,
+    numbers: [u64; 3],
+    read_base: impl FnOnce(&mut [u8]),
+) -> bool {
+    let mut real = [0; PATH_BYTES];
+    let Some(real) = path_of(file, &mut real[..PATH_BYTES - 1]).map(|_| until_zero(&real)) else {
+        return false;
+    };
+    if is_of_the_system(real.to_bytes()) {
+        return false;
+    }
+    let Ok(log) = Log::open(Name::of_log(numbers, "").text(), read_base) else { return false };
+    let add = |bytes: usize| {
+        let sum = open(
+            log.folder.0,
+            Claim::own_entry(real, ".sum").text(),
+            libc::O_WRONLY | libc::O_CREAT,
+        )
+        .ok()?;
+        let len = describe(sum.0, c"".as_ptr())?.st_size.checked_add(bytes.try_into().ok()?)?;
+        // SAFETY: the call takes no memory. Unlike a write, it reaches the file server at once.
+        checked(unsafe { syscall(libc::SYS_ftruncate, sum.0, len) }).ok()
+    };
+    let is_counted = bytes.and_then(add).is_some();
+    if !is_counted {
+        let _ = log.put(&Claim::name(real, false), c".");
+    }
+    is_counted
+}
+
+/// Leaves a hint about what has this name. It costs no sync, and a job goes on without it.
+#[cold]
+#[inline(never)]
+pub fn hint(
+    kind: Hint,
+    place: (c_int, &CStr),
+    numbers: [u64; 3],
+    read_base: impl FnOnce(&mut [u8]),
+) {
+    let (mut real, change) = ([0; PATH_BYTES], Change::new(FileUse::Write, false));
+    let found = resolve(change, place, &mut real).flatten();
+    let is_file = found.is_some_and(|it| matches!(it.st_mode & S_IFMT, S_IFREG | S_IFDIR));
+    let real = until_zero(&real);
+    if is_file
+        && (kind == Hint::Unseen || !is_of_the_system(real.to_bytes()))
+        && let Some((_, ending)) = Hint::ALL.iter().find(|it| it.0 == kind)
+        && let Ok(log) =
+            Log::enter(Name::of_log(numbers, HINTS_SUFFIX).text(), read_base, |_| Ok(()))
+    {
+        let _ = log.put(&Name::of_path(real.to_bytes(), ending), real);
+    }
 }
 
 /// Leaves zeros out. To ask where the holes are would move a position that the program may be using.
@@ -331,11 +410,21 @@ struct Log {
     folder: Descriptor,
     /// The program's own descriptor of the file. Closing another would end the program's locks on it.
     source: Option<c_int>,
+    is_counted: bool,
 }
 
 impl Log {
-    #[inline(never)]
     fn open(name: &CStr, read_base: impl FnOnce(&mut [u8])) -> Result<Self> {
+        Self::enter(name, read_base, sync)
+    }
+
+    /// If it has to make the folder, it gives the one above to `sync`.
+    #[inline(never)]
+    fn enter(
+        name: &CStr,
+        read_base: impl FnOnce(&mut [u8]),
+        sync: fn(&Descriptor) -> Result<()>,
+    ) -> Result<Self> {
         let mut base = [0; PATH_BYTES];
         read_base(&mut base);
         let base = open(AT_FDCWD, until_zero(&base), libc::O_DIRECTORY)?;
@@ -348,7 +437,7 @@ impl Log {
         let is_own =
             describe(log.0, c"".as_ptr()).is_some_and(|it| it.st_uid == unsafe { libc::geteuid() });
         is_own
-            .then_some(Self { folder: log, source: None })
+            .then_some(Self { folder: log, source: None, is_counted: false })
             .ok_or_else(|| Error::from_raw_os_error(libc::EACCES))
     }
 
@@ -460,7 +549,7 @@ impl Log {
                 }
             }
         }
-        let is_claimed = self.put(&Claim::name(path), c".")?;
+        let is_claimed = self.put(&Claim::name(path, self.is_counted), c".")?;
         if is_new || is_claimed {
             sync(&self.folder)?;
         }

@@ -137,6 +137,30 @@ pub const UNDO_BASE_OFFSET: usize = 256;
 /// Only the preloaded library reads the rest: `*.len` has the first length of a file with several names, and `*.gone` a removed folder.
 pub const UNDO_PREFIX: &str = ".saltpan-undo-";
 
+/// Ends the name of a `*.by` whose thread has only appended, by writes that it has counted. Each writer
+/// then has a `*.THREAD.sum`, whose length is the number of its bytes.
+pub const COUNTED_CLAIM: &str = "+.by";
+
+/// With an undo log's name, that of a folder of [`Hint`]s. They are links to paths, and outlast a rollback.
+pub const HINTS_SUFFIX: &str = "-hints";
+
+/// Why a file may differ from what the last commit left, although the undo log does not have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hint {
+    /// It, or a folder above it, was changed in a repeatable block.
+    Free,
+    /// It was opened to read and write, and a bare system call may have done the writing.
+    Opened,
+    /// This program was started, whose calls no preloaded library sees.
+    Unseen,
+}
+
+impl Hint {
+    /// Each with the ending of its links' names.
+    pub const ALL: [(Self, &str); 3] =
+        [(Self::Free, "free"), (Self::Opened, "opened"), (Self::Unseen, "unseen")];
+}
+
 /// Begins the names of what restarts leave beside the undo logs. `POOL-RECORD` follows.
 pub const ASIDE_PREFIX: &str = ".saltpan-undone-";
 

@@ -1,4 +1,4 @@
-//! Keeps what a rollback takes out of files, in case someone else wrote it, even on a disk that is full.
+//! Keeps what a rollback takes out of files, in case someone else wrote it, even on a disk that is nearly full.
 
 use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
@@ -105,23 +105,19 @@ impl Aside<'_> {
             .inspect_err(|_| _ = fs::unlink(&place))
     }
 
-    /// Moves them instead, from the end, so that each piece makes its own room. `file` writes the file.
+    /// Moves them instead, from the end, so that each piece makes room for the next. `file` writes the file.
     pub fn move_from(&self, file: &File, offset: u64) -> Result<()> {
         let (from, mut end) = (open(self.path, OFlags::RDONLY, 0)?, file.metadata()?.len());
         while end > offset {
             let start = ((end - 1) / PIECE_BYTES * PIECE_BYTES).max(offset);
             let mut piece = vec![0; (end - start) as usize];
             from.read_exact_at(&mut piece, start)?;
-            let keep = || {
-                let place = self.place_from(start)?;
-                Self::create(&place)?.write_all(&piece).inspect_err(|_| _ = fs::unlink(&place))
-            };
-            let is_kept = keep().is_ok();
+            // A piece is cut only once it is safe, so there must be room for one.
+            let place = self.place_from(start)?;
+            let keep = |mut to: File| to.write_all(&piece).and_then(|()| to.sync_data());
+            Self::create(&place).and_then(keep).inspect_err(|_| _ = fs::unlink(&place))?;
             self.attempt.check()?;
             fs::ftruncate(file, start)?;
-            if !is_kept {
-                keep().inspect_err(|_| _ = file.write_all_at(&piece, start))?;
-            }
             end = start;
         }
         Ok(())

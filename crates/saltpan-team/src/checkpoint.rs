@@ -2,7 +2,7 @@
 //!
 //! They are little-endian `u64`s: the three counts of [`Progress`], and then the offset and the length
 //! of the reads and of each rank's state, which follow. All zeros is a job that has committed nothing.
-//! The reads end with the steps' [`Changes`] and [`Targets`], and a state with its rank's [`Trail`] and
+//! The reads end with the steps' [`Changes`], their [`Targets`] and the ledger's [`Head`], and a state with its rank's [`Trail`] and
 //! [`Inputs`]. Then comes the room of the [`step_log`](super::step_log). The array's last bytes are the
 //! length of an [`Opening`], and that. Of a record of release 0.3, only the progress is read.
 
@@ -13,9 +13,11 @@ use saltpan_proto::team::Progress;
 use serde::de::DeserializeOwned;
 
 use crate::inputs::{Details, Inputs, Opening};
+use crate::ledger::Head;
 use crate::outputs::Outputs;
 use crate::overtaking::PastReads;
 use crate::pins::Changes;
+use crate::positions::Moved;
 use crate::shared_outputs::Corrections;
 use crate::targets::Targets;
 use crate::trail::Trail;
@@ -28,7 +30,7 @@ use saltpan_client::{
 pub type State = BTreeMap<String, Vec<u8>>;
 
 /// What the library itself keeps in a rank's state, under a key that no program can give.
-pub(crate) type Notes = (Details, Outputs);
+pub(crate) type Notes = (Details, Outputs, Moved);
 const NOTES_KEY: &str = "\0notes";
 
 /// A rank's part of a checkpoint.
@@ -56,12 +58,16 @@ pub(crate) fn correct_outputs(part: &mut Vec<u8>, corrections: &Corrections) -> 
 fn decode_state(mut part: &[u8]) -> Result<(State, Trail, Inputs, Notes)> {
     let rest = &mut part;
     let mut state: State = take(rest)?.unwrap_or_default();
-    let notes = take(&mut &state.remove(NOTES_KEY).unwrap_or_default()[..])?;
+    let notes = state.remove(NOTES_KEY).unwrap_or_default();
+    let notes = &mut &notes[..];
+    // Release 0.4 neither writes nor keeps the last.
+    let ((details, outputs), moved) =
+        (take(notes)?.unwrap_or_default(), take(notes)?.unwrap_or_default());
     Ok((
         state,
         take(rest)?.unwrap_or_default(),
         take(rest)?.unwrap_or_default(),
-        notes.unwrap_or_default(),
+        (details, outputs, moved),
     ))
 }
 
@@ -86,7 +92,7 @@ pub(crate) fn stage(
     pool: &Pool,
     (array, batch): (ArrayId, TxnId),
     progress: Progress,
-    reads: (&PastReads, &Changes, &Targets),
+    reads: (&PastReads, &Changes, &Targets, Head),
     states: &[&[u8]],
 ) -> Result<()> {
     let reads = codec::encode(&reads);
@@ -158,9 +164,10 @@ impl Checkpoint {
         decode_state(&self.entry(u64::from(rank) + 1)?)
     }
 
-    pub fn reads(&self) -> Result<(PastReads, Option<(Changes, Targets)>)> {
+    pub fn reads(&self) -> Result<(PastReads, (Changes, Targets), Head)> {
         let rest = &mut &self.entry(0)?[..];
-        Ok((take(rest)?.unwrap_or_default(), take(rest)?))
+        let (reads, changes, head) = (take(rest)?, take(rest)?, take(rest)?);
+        Ok((reads.unwrap_or_default(), changes.unwrap_or_default(), head.unwrap_or_default()))
     }
 
     pub fn capacity_bytes(&self) -> u64 {

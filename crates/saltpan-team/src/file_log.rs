@@ -27,6 +27,7 @@ use saltpan_proto::preload::{
 
 use crate::environment;
 use crate::open_files::{Descriptor, inherited};
+use crate::targets::Use;
 use crate::undo::{self, UndoLogs};
 use crate::unlogged::unlogged;
 use saltpan_client::process::PerProcess;
@@ -38,6 +39,8 @@ const ENTERS: u8 = b'(';
 const LEAVES: u8 = b')';
 /// This one says that the rank's program has joined its team.
 const JOINS: &[u8] = b"+";
+/// With a [`Use`] after it, in JSON, this one tells of a worker's part of the step.
+const WORKS: u8 = b'=';
 const MAX_UNTAKEN: usize = 100_000;
 /// Shell scripts take low numbers for their own redirections.
 const LOWEST_NUMBER: RawFd = 100;
@@ -52,8 +55,11 @@ pub(crate) const MISSING: Signature = (0, 0);
 
 pub(crate) fn signature(path: &Path) -> Signature {
     let found = unlogged(|| std::fs::metadata(path)).ok().filter(std::fs::Metadata::is_file);
-    let time_ns = |it: &std::fs::Metadata| it.mtime().saturating_mul(1_000_000_000);
-    found.map_or(MISSING, |it| (it.len(), time_ns(&it).saturating_add(it.mtime_nsec())))
+    found.as_ref().map_or(MISSING, signature_of)
+}
+
+pub(crate) fn signature_of(file: &std::fs::Metadata) -> Signature {
+    (file.len(), file.mtime().saturating_mul(1_000_000_000).saturating_add(file.mtime_nsec()))
 }
 
 /// One use of a file.
@@ -92,6 +98,7 @@ struct Local {
     depths: BTreeMap<u32, u32>,
     /// Those that the binding has yet to take, if it takes any.
     untaken: Option<Vec<FileEvent>>,
+    work: Vec<Use>,
 }
 
 fn local() -> MutexGuard<'static, Local> {
@@ -239,6 +246,18 @@ pub(crate) fn mark_repeatable(is_entering: bool) {
     }
 }
 
+/// In a worker: tells the rank.
+pub(crate) fn note_work(range: &Use) {
+    if let Some(((file, _), text)) = log().and_then(Log::file).zip(serde_json::to_vec(range).ok()) {
+        let _ = rustix::io::write(file, &[&[WORKS], &text[..], b"\0"].concat());
+    }
+}
+
+/// Those that [`catch_up`] has read since the last call.
+pub(crate) fn take_work() -> Vec<Use> {
+    std::mem::take(&mut local().work)
+}
+
 /// Hands the new records to `note`, and keeps them for the binding.
 pub(crate) fn catch_up(mut note: impl FnMut(&FileEvent)) {
     let mut local = local();
@@ -257,6 +276,8 @@ pub(crate) fn catch_up(mut note: impl FnMut(&FileEvent)) {
             let depth = local.depths.entry(number(pid).unwrap_or(0)).or_default();
             *depth = if *mark == ENTERS { *depth + 1 } else { depth.saturating_sub(1) };
             local.depths.retain(|_, depth| *depth > 0);
+        } else if let [WORKS, text @ ..] = record {
+            local.work.extend(serde_json::from_slice(text).ok());
         } else if record == JOINS {
             local.has_read_join = true;
         } else if let Some(event) = parse(record, &local.depths, local.has_read_join) {

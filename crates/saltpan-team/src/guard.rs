@@ -16,6 +16,7 @@ use saltpan_proto::team::{Leave, Note, Standing, TeamCall};
 use crate::fence::Fence;
 use crate::inputs::Aspect;
 use crate::rules::rules;
+use crate::targets::Use;
 use crate::{environment, file_log, inputs, overtaking, pins, targets};
 use saltpan_client::process::PerProcess;
 use saltpan_client::rank::Seat;
@@ -360,8 +361,11 @@ fn begin(
         let txn = call(options).map_err(explain)?;
         local().writers.extend(writes.then_some((txn.id(), Writer::PartOfStep)));
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
-            targets::note_use(opened, range.intent.writes())?;
-            overtaking::note_range_in_step(&range.intent, opened);
+            let range = Use::of(opened, overtaking::span_changed(&range.intent, opened));
+            match is_worker() {
+                true => file_log::note_work(&range),
+                false => note_part(&range).map_err(|it| Reason::NotRepeatable.error(it))?,
+            }
         }
         return Ok(txn);
     }
@@ -376,7 +380,8 @@ fn begin(
         if watches_reads(options.at) {
             for (position, ((range, _), opened)) in ranges.iter().zip(txn.ranges()).enumerate() {
                 if let (None, Intent::Read(index)) = (options.at, &range.intent) {
-                    targets::note_use(opened, false)?;
+                    let range = Use::of(opened, None);
+                    targets::note_use(&range).map_err(|it| Reason::NotRepeatable.error(it))?;
                     inputs::note_range(&txn, position, index);
                 }
                 overtaking::note_range_read(&range.intent, opened)?;
@@ -394,7 +399,8 @@ fn begin(
     if may_restart() && !is_exempt() {
         for ((range, _), opened) in ranges.iter().zip(txn.ranges()) {
             if open_step() != 0 {
-                overtaking::note_range_in_step(&range.intent, opened);
+                let span = overtaking::span_changed(&range.intent, opened);
+                overtaking::note_change_in_step(opened.array.id, span);
             } else if range.intent.writes() {
                 inputs::note_own_change(opened.array.id.0, overtaking::loops());
             }
@@ -413,6 +419,17 @@ fn check_version_is_whole(batch: TxnId) -> Result<()> {
         )),
         _ => Ok(()),
     }
+}
+
+/// A range is part of the open step. Fails with why a restart may not use it.
+fn note_part(range: &Use) -> Result<(), String> {
+    targets::note_use(range)
+        .map(|()| overtaking::note_change_in_step(range.id, range.changes.clone()))
+}
+
+/// In a rank whose log has been read: its workers' parts count as its own.
+pub(crate) fn note_workers_parts() -> Result<(), String> {
+    file_log::take_work().iter().try_for_each(note_part)
 }
 
 /// Makes the commit of a transaction or a batch conditional on the job's record.

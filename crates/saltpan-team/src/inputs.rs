@@ -18,8 +18,11 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use crate::pins;
+use saltpan_client::guard::exempt;
 use saltpan_client::process::PerProcess;
-use saltpan_client::{ArrayId, Index, Pool, Reason, Result, Transaction, Version, lock};
+use saltpan_client::{
+    ArrayId, Error, Expected, Index, Pool, Reason, Result, Revision, Transaction, Version, lock,
+};
 
 /// So many inputs are kept one by one. The others share a digest.
 const MAX_LISTED: usize = 256;
@@ -28,7 +31,11 @@ const MAX_BRIEF: usize = 2048;
 const MAX_PINNED: usize = 1024;
 /// A stretch's reads of one array are compared by their bytes up to these limits, and else by version.
 const MAX_READS: usize = 256;
-const MAX_HASHED_BYTES: u64 = 1 << 20;
+const MAX_HASHED_BYTES: u64 = 16 << 20;
+/// Release 0.4 hashed no more than this, in one piece.
+const PIECE_BYTES: u64 = 1 << 20;
+/// Beyond so many ranges, they count as the whole array.
+const MAX_RANGES: usize = 16_384;
 /// For each of the two lists of an [`Opening`].
 const MAX_IN_OPENING: usize = 3000;
 /// These name the entries that have the first version which a stretch has read, and has pinned.
@@ -233,13 +240,18 @@ pub(crate) fn note_range(txn: &Transaction, position: usize, index: &Index) {
         has_room && input.reads <= MAX_READS && input.read_bytes <= MAX_HASHED_BYTES
     };
     let hash = || {
-        let mut bytes = vec![0; len as usize];
-        // The program's own read meets the same error.
-        txn.read_into(position, 0, &mut bytes).ok().map(|()| XxHash3_128::oneshot(&bytes) as u64)
+        let (mut piece, mut digest) = (Vec::new(), 0);
+        for at in (0..len.max(1)).step_by(PIECE_BYTES as usize) {
+            piece.resize((len - at).min(PIECE_BYTES) as usize, 0);
+            // The program's own read meets the same error.
+            txn.read_into(position, at, &mut piece).ok()?;
+            digest = XxHash3_128::oneshot_with_seed(digest, &piece) as u64;
+        }
+        Some(digest)
     };
     let bytes = is_small.then(hash).flatten();
     if let Some(input) = local().pending.get_mut(&what) {
-        let index = if input.ranges.len() < MAX_READS { index.clone() } else { Index::default() };
+        let index = if input.ranges.len() < MAX_RANGES { index.clone() } else { Index::default() };
         input.ranges.insert(digest(&index), (index, bytes));
         input.last_change = txn.ranges()[position].last_change;
     }
@@ -331,6 +343,15 @@ pub(crate) fn end_stretch(
     Ok(None)
 }
 
+fn is_only_appended(pool: &Pool, id: ArrayId, since: Version) -> Result<bool> {
+    let expected = vec![Expected { id, overwrite: Some(since), ..Expected::default() }];
+    let revision = Some(Revision { expected, ..Revision::default() });
+    match exempt(|| Transaction::from(pool.batch()?).commit_revised(revision)) {
+        Err(Error { reason: Some(Reason::Conflict(_)), .. }) => Ok(false),
+        held => held.map(|_| true),
+    }
+}
+
 fn pinned_key(name: &str, stretch: u64) -> Option<u32> {
     Some(digest(&(name, stretch)) as u32)
 }
@@ -412,7 +433,7 @@ impl Input {
     /// Whether it may differ from what an earlier attempt saw, or would have seen, in this stretch.
     fn has_changed(&self, pool: &Pool, (key, any): (u64, &str), stretch: u64) -> Result<bool> {
         let (now, array) = (self.seen, ArrayId(self.seen.digest));
-        let since = {
+        let (since, is_shared) = {
             let Local { inputs, opening, .. } = &*local();
             let then = inputs.listed.get(&key);
             let mut changes = then.map(|it| it.digest).into_iter().chain([self.change]);
@@ -426,16 +447,23 @@ impl Input {
             }
             let rest = inputs.rest.as_ref().filter(|it| it.0 <= stretch).map(|it| &it.1);
             let any = inputs.listed.get(&digest(&(any, stretch)));
-            [then, any, rest].into_iter().find_map(|it| it?.version)
+            let own = [then, any].into_iter().find_map(|it| it?.version);
+            (own.or(rest.and_then(|it| it.version)), own.is_none())
         };
-        // Versions do not say who wrote. What the job's own steps overtake is judged elsewhere.
         let is_newer = |&since: &Version| self.last_change > since && now.version > Some(since);
-        if let Some(since) = since.filter(is_newer).filter(|_| !pins::steps_have_changed(array)) {
-            for (index, _) in self.ranges.values() {
-                match pool.wait_for_change(array, index.clone(), since, Some(Duration::ZERO)) {
-                    Err(error) if error.reason == Some(Reason::NoChange) => {}
-                    changed => return changed.map(|_| true),
-                }
+        let Some(since) = since.filter(is_newer) else { return Ok(false) };
+        // A read that the job's own steps have overtaken is refused elsewhere, so any write here is
+        // another's. But a wait also ends at an append, and a version that many inputs share may be older
+        // than the steps before this read.
+        let is_of_steps = pins::steps_have_changed(array);
+        if is_of_steps && (is_shared || is_only_appended(pool, array, since)?) {
+            return Ok(false);
+        }
+        for (index, _) in self.ranges.values() {
+            match pool.wait_for_change(array, index.clone(), since, Some(Duration::ZERO)) {
+                Err(error) if error.reason == Some(Reason::NoChange) => {}
+                Err(error) if error.reason == Some(Reason::Forgotten) => return Ok(true),
+                changed => return changed.map(|_| true),
             }
         }
         Ok(false)

@@ -3,7 +3,7 @@
 //!
 //! Both are checked in the first run. What no commit covers is put back by [`undo`](super::undo), and a
 //! restart then checks that no file is shorter than the committed steps left it.
-//! Nothing here judges what a file holds. The names come from the [`file_log`], so it
+//! What a file holds is judged by the [`ledger`](crate::ledger). The names come from the [`file_log`], so it
 //! does not matter which language, library or child process writes them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +27,8 @@ use saltpan_client::process::PerProcess;
 
 /// A rank commits the sizes of this many files: those that its steps have written last.
 const MAX_OUTPUTS: usize = 128;
+/// It tells rank 0 of this many of one step's, for the [`ledger`](crate::ledger).
+const MAX_REPORTED: usize = 4096;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Output {
@@ -219,6 +221,12 @@ pub(crate) fn resume() -> Result<Option<String>, String> {
     Ok(warning)
 }
 
+/// What was written or removed in repeatable blocks.
+pub(crate) fn excuses() -> impl Fn(&Path) -> bool + Sync {
+    let excused = local().excused.clone();
+    move |path| covers(&excused, path)
+}
+
 pub(crate) fn set_in_step(is_in_step: bool) {
     let local = &mut *local();
     local.is_in_step = is_in_step;
@@ -259,8 +267,12 @@ pub(crate) fn end_step() -> Result<(), String> {
     // Another rank's step may have moved or removed one.
     let found = all.into_iter().filter_map(|it| Some((std::fs::metadata(&it.0).ok()?, it)));
     let mut measured = Vec::new();
-    for (file, (path, output)) in found.take(MAX_OUTPUTS) {
-        local.outputs.0.insert(path.clone(), Output { bytes: file.len(), ..output });
+    for (file, (path, output)) in found.take(MAX_REPORTED) {
+        if measured.len() < MAX_OUTPUTS {
+            local.outputs.0.insert(path.clone(), Output { bytes: file.len(), ..output });
+        } else if output.order < order {
+            break;
+        }
         measured.push((path, file.len(), file.ino()));
     }
     local.report = FileReport::new(&local.changed, measured);

@@ -143,14 +143,18 @@ pub(crate) fn note_key_read(key: &str, is_set: bool) -> Result<()> {
     )
 }
 
-/// A range is part of the open step.
-pub(crate) fn note_range_in_step(intent: &Intent, opened: &Opened) {
-    let span = match intent {
-        Intent::Read(_) => return,
-        Intent::Append(_) => WHOLE,
-        Intent::Write(_) | Intent::Update(_) => opened.selection.span(),
-    };
-    add(&mut local().changes, Subject::Array(opened.array.id), span);
+/// The bytes that a range changes, or the length.
+pub(crate) fn span_changed(intent: &Intent, opened: &Opened) -> Option<Range<u64>> {
+    match intent {
+        Intent::Read(_) => None,
+        Intent::Append(_) => Some(WHOLE),
+        Intent::Write(_) | Intent::Update(_) => Some(opened.selection.span()),
+    }
+}
+
+/// An array is changed while a step is open.
+pub(crate) fn note_change_in_step(array: ArrayId, span: Option<Range<u64>>) {
+    add(&mut local().changes, Subject::Array(array), span.unwrap_or_default());
 }
 
 /// The open step will commit another value for this key of the state, or none.

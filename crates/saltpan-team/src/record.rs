@@ -261,7 +261,7 @@ impl Record {
     /// For the launcher of a job that has finished: deletes the undo log of the code after its last loop.
     pub fn discard_undo_log(&self, pool: &Pool) -> Result<()> {
         let logs = UndoLogs::new(undo::base(), pool.id(), self.array.id, self.plan.attempt);
-        self.progress(pool).map(|it| logs.discard(it.total_steps))
+        self.progress(pool).map(|it| logs.discard_last(it.total_steps))
     }
 
     /// The lines that its committed steps have logged, in pieces that may end inside a character.

@@ -190,7 +190,7 @@ impl<'a> Run<'a> {
             if let Some(undo) = &undo
                 && let Ok(progress) = record.progress(&pool)
             {
-                undo.discard(progress.total_steps);
+                undo.discard_last(progress.total_steps);
             }
             Ok(())
         }));

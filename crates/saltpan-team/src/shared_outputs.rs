@@ -19,10 +19,10 @@ const MAX_CHANGED: usize = 16_384;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct FileReport {
     /// Digests of the names that its step has changed.
-    changed: Vec<u64>,
-    has_changed_all: bool,
+    pub changed: Vec<u64>,
+    pub has_changed_all: bool,
     /// Its outputs, each with its length and inode.
-    measured: Vec<(OsString, u64, u64)>,
+    pub measured: Vec<(OsString, u64, u64)>,
 }
 
 impl FileReport {
@@ -65,7 +65,7 @@ pub(crate) fn corrections(reports: &[&FileReport]) -> Vec<Corrections> {
 }
 
 /// As a `Path`, a name that is not UTF-8 could not be encoded.
-fn digest_of(name: &Path) -> u64 {
+pub(crate) fn digest_of(name: &Path) -> u64 {
     digest(&name.as_os_str())
 }
 

@@ -6,7 +6,7 @@
 use std::process::{Command, Stdio};
 
 use saltpan_client::launcher::text;
-use saltpan_proto::preload::FILE_LOG_VARIABLE;
+use saltpan_proto::preload::{FILE_LOG_VARIABLE, REPEATABLE_VARIABLE};
 use serde::{Deserialize, Serialize};
 
 use crate::unlogged::unlogged;
@@ -64,7 +64,7 @@ impl Shown {
         let mut scontrol = Command::new("scontrol");
         scontrol.args(["--oneliner", "show", "job", job]).stdin(Stdio::null());
         // What it reads is no input of the program's.
-        scontrol.env_remove(FILE_LOG_VARIABLE);
+        scontrol.env_remove(FILE_LOG_VARIABLE).env(REPEATABLE_VARIABLE, "1");
         let output = scontrol.env("SLURM_TIME_FORMAT", "%s").output().ok()?;
         // For the id of an array's last task, it shows all the tasks.
         let (shown, start) = (String::from_utf8_lossy(&output.stdout), format!("JobId={job} "));

@@ -15,8 +15,10 @@ use crate::channel::Channel;
 use crate::checkpoint::{self, Checkpoint, MAX_STATE_BYTES, State};
 use crate::environment::{self, Keeping};
 use crate::inputs::{self, Inputs, Opening};
+use crate::ledger::{self, Ledger};
 use crate::looks::{self, Looks};
 use crate::overtaking::{self, Report, Watch};
+use crate::positions::Positions;
 use crate::record::{Fence, Phase, Plan, Record};
 use crate::requeue::Run;
 use crate::shared_outputs::{self, FileReport};
@@ -124,6 +126,9 @@ pub(crate) struct Steps {
     watch: Watch,
     opening: Opening,
     undo: Option<UndoLogs>,
+    /// Rank 0 of a restartable job has one.
+    ledger: Option<Ledger>,
+    positions: Positions,
     /// Rank 0 has all ranks'.
     looks: Looks,
 }
@@ -158,6 +163,8 @@ impl Steps {
             watch: Watch::default(),
             opening: Opening::default(),
             undo: None,
+            ledger: None,
+            positions: Positions::default(),
             looks: Looks::default(),
         };
         if steps.is_restartable {
@@ -198,6 +205,7 @@ impl Steps {
         fence.is_restart |= progress.total_steps > 0;
         guard::set_fence(fence);
         let (mut seen, mut notes) = (Inputs::default(), checkpoint::Notes::default());
+        let mut head = ledger::Head::default();
         if progress.total_steps > 0 {
             if let Keeping::Launcher { team, .. } = &self.keeping {
                 let plan = Record::parse_own(pool.open(checkpoint.path())?)?.plan;
@@ -209,13 +217,15 @@ impl Steps {
             (self.committed_state, self.first_trail, seen, notes) =
                 checkpoint.state(channel.rank)?;
             self.log_bytes = step_log::length(&checkpoint, channel.size)?;
-            let (reads, changes) = checkpoint.reads()?;
+            let (reads, changes);
+            (reads, changes, head) = checkpoint.reads()?;
             let moment = (progress, checkpoint.last_change());
-            self.watch = overtaking::restore(reads, changes.unwrap_or_default(), moment)?;
+            self.watch = overtaking::restore(reads, changes, moment)?;
         }
         self.opening = checkpoint.opening()?;
         inputs::restore(seen, notes.0, self.opening.clone());
         outputs::restore(notes.1);
+        self.positions.moved = notes.2;
         (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
         let attempt = match &self.keeping {
             Keeping::Launcher { team, .. } => Plan::attempt_of(team),
@@ -224,6 +234,8 @@ impl Steps {
         };
         drop(checkpoint);
         self.undo = file_log::undo_logs(fence.pool, fence.record, attempt);
+        let keeps_ledger = self.is_restartable && channel.rank == 0;
+        self.ledger = self.undo.clone().filter(|_| keeps_ledger).map(|it| Ledger::open(it, head));
         if self.is_restartable && fence.is_restart {
             let roll_back = || saltpan_client::guard::exempt(|| self.roll_back(&pool));
             let undone = from_rank_0(channel, Op::Broadcast { root: 0 }, || unlogged(roll_back))?;
@@ -329,10 +341,17 @@ impl Steps {
             ));
         }
         outputs::check_outside()?;
+        if self.variables == Variables::Declared {
+            self.positions.enter(self.loops);
+        }
         if has_run && !self.is_behind() {
             exit::set_behind(false);
             file_log::end_replay();
-            outputs::resume()?.inspect(|warning| self.warn(rank, warning));
+            let warning = outputs::resume()?;
+            if let Some(ledger) = &mut self.ledger {
+                ledger.check(self.progress.total_steps, outputs::excuses())?;
+            }
+            warning.inspect(|warning| self.warn(rank, warning));
             self.keep_undo_log();
         }
         Ok(())
@@ -455,7 +474,9 @@ impl Steps {
             return Err(Error::bad_value(OPEN_PART));
         }
         if self.is_restartable {
-            outputs::check_closed().map_err(|problem| self.refuse_step(channel, &problem))?;
+            outputs::check_closed()
+                .and_then(|()| guard::note_workers_parts())
+                .map_err(|problem| self.refuse_step(channel, &problem))?;
         }
         let may_move = self.may_move() && !self.verdict.forbids_restart;
         let of_loop = (self.save_every, self.count);
@@ -542,7 +563,9 @@ impl Steps {
     /// Fails if the step that ends, or the code before a loop's first, has broken the rules for files.
     fn check_files(&mut self, channel: &mut Channel) -> Result<()> {
         let checked = match self.position {
-            Position::Open(_) if self.is_restartable => outputs::end_step(),
+            Position::Open(_) if self.is_restartable => outputs::end_step()
+                .and_then(|()| guard::note_workers_parts())
+                .and_then(|()| self.positions.end_step()),
             Position::Entered if self.is_restartable => outputs::check_outside(),
             _ => Ok(()),
         };
@@ -557,7 +580,7 @@ impl Steps {
 
     fn vote(&mut self, finishes: bool) -> Result<Vote> {
         let (seen, details) = inputs::recorded();
-        let notes = (details, outputs::recorded());
+        let notes = (details, outputs::recorded(), self.positions.moved.clone());
         let state = checkpoint::encode_state(&self.state, &self.trail, &seen, &notes);
         let problem = match self.position {
             Position::Outside => return Err(no_step()),
@@ -631,12 +654,19 @@ impl Steps {
             if let Some((fence, _)) = self.fence {
                 let target = (fence.record, batch.id());
                 let states = Vec::from_iter(votes.iter().map(|vote| &vote.state[..]));
-                let reads = (&self.watch.past, &self.watch.changes, &self.watch.targets);
+                let files = Vec::from_iter(votes.iter().map(|vote| &vote.files));
+                let head = self
+                    .ledger
+                    .as_mut()
+                    .map(|it| it.update(&files, self.progress.total_steps, progress.total_steps));
+                let Watch { past, changes, targets, .. } = &self.watch;
+                let reads = (past, changes, targets, head.unwrap_or_default());
                 checkpoint::stage(pool, target, progress, reads, &states)?;
                 step_log::stage(pool, target, (votes.len() as u32, self.log_bytes), &log)?;
             }
             self.commit(pool, &batch)?;
             self.undo.as_ref().inspect(|it| it.discard(self.progress.total_steps));
+            self.ledger.iter_mut().for_each(Ledger::settle);
             self.log_bytes += log.len() as u64;
             self.steps_left = self.steps_left.map(|it| it - 1);
             // A job with no record has no other place for them.

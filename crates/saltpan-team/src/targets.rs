@@ -4,6 +4,7 @@
 //! that the restart skips.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Mutex, MutexGuard};
 
 use saltpan_proto::team::Progress;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use saltpan_client::process::PerProcess;
-use saltpan_client::{ArrayId, ArrayInfo, Opened, Reason, Result, Version, lock};
+use saltpan_client::{ArrayId, ArrayInfo, Opened, Version, lock};
 
 /// Beyond this many, the one that steps have left alone for longest is forgotten.
 const MAX_ARRAYS: usize = 1024;
@@ -71,10 +72,6 @@ fn local() -> MutexGuard<'static, Local> {
     lock(LOCAL.get(|_| true, Mutex::default))
 }
 
-fn digest(array: &ArrayInfo) -> u64 {
-    XxHash3_128::oneshot(array.spec.name.as_bytes()) as u64
-}
-
 pub(crate) fn restore(targets: &Targets, progress: Progress, checkpoint_at: Version) {
     let lasts = |it: &Target| match it.lifetime {
         Lifetime::Job => true,
@@ -86,22 +83,47 @@ pub(crate) fn restore(targets: &Targets, progress: Progress, checkpoint_at: Vers
     local().expected = lasting.map(|(&name, it)| (name, it.id)).collect();
 }
 
-/// The job opens a range. Fails if, at its first use since a restart, the array is another.
-pub(crate) fn note_use(opened: &Opened, is_written_by_step: bool) -> Result<()> {
-    let array = &opened.array;
-    let (name, mut local) = (digest(array), local());
+/// A range that a rank or one of its workers has opened.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Use {
+    name: String,
+    pub id: ArrayId,
+    last_change: Version,
+    is_scratch: bool,
+    /// What it changes, if it is a part of a step that writes.
+    pub changes: Option<Range<u64>>,
+}
+
+impl Use {
+    pub fn of(opened: &Opened, changes: Option<Range<u64>>) -> Self {
+        let Opened { array: ArrayInfo { id, spec, .. }, last_change, .. } = opened;
+        Self {
+            name: spec.name.clone(),
+            id: *id,
+            last_change: *last_change,
+            is_scratch: spec.scratch,
+            changes,
+        }
+    }
+}
+
+/// Fails if, at its first use since a restart, the array is another.
+pub(crate) fn note_use(range: &Use) -> Result<(), String> {
+    let (name, mut local) = (XxHash3_128::oneshot(range.name.as_bytes()) as u64, local());
     // The undoing of a step makes its arrays anew, in the same change as the checkpoint.
-    let matches_checkpoint = opened.last_change == local.checkpoint_at;
-    if local.expected.get(&name).is_some_and(|&id| id != array.id) && !matches_checkpoint {
-        return Err(Reason::NotRepeatable.error(format!(
+    let matches_checkpoint = range.last_change == local.checkpoint_at;
+    if local.expected.get(&name).is_some_and(|&id| id != range.id) && !matches_checkpoint {
+        return Err(format!(
             "the job cannot be restarted, because the array {:?} has been restored or made anew, and \
              so lacks the committed steps; start a new job from its first step",
-            array.spec.name
-        )));
+            range.name
+        ));
     }
     local.expected.remove(&name);
     // No step may rely on a scratch array that an earlier one wrote.
-    local.written.extend((is_written_by_step && !array.spec.scratch).then_some((name, array.id)));
+    local
+        .written
+        .extend((range.changes.is_some() && !range.is_scratch).then_some((name, range.id)));
     Ok(())
 }
 

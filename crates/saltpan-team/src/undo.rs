@@ -1,8 +1,10 @@
 //! Puts a restartable job's files back as its last commit left them, by the undo log that the preloaded
 //! library has written. [`UNDO_PREFIX`] describes the log.
 //!
-//! Someone else may have written to a file since, which nothing shows. So whatever is taken out of a
-//! file is set aside, and never deleted. A rollback that is cut short can be made again. Files are
+//! Someone else may have written to a file since, which only `own_appends` can show. So whatever is taken
+//! out of a file is set aside, and never deleted.
+//!
+//! A rollback that is cut short can be made again. Files are
 //! changed by bare system calls, which the preloaded library does not take for the program's.
 
 use std::collections::BTreeSet;
@@ -18,15 +20,17 @@ use rustix::fs::{
     self, Access, AtFlags, FileType, Gid, Mode, OFlags, Timespec, Timestamps, XattrFlags,
 };
 use saltpan_client::{ArrayId, PoolId};
-use saltpan_proto::preload::{ASIDE_PREFIX, UNDO_PREFIX, WRITE_LEASE, Was};
+use saltpan_proto::preload::{ASIDE_PREFIX, HINTS_SUFFIX, Hint, UNDO_PREFIX, WRITE_LEASE, Was};
 
 use crate::aside::{Aside, copy_sparsely, lacks_room};
 use crate::attempts::Attempt;
+use crate::own_appends::OwnAppends;
 use crate::record::own_uid;
 use crate::rights::Rights;
 use crate::undo_notes::{Note, entries, open};
 use crate::unlogged::unlogged;
 
+const LEDGER_SUFFIX: &str = "-outputs";
 const ACL: &str = "system.posix_acl_access";
 const MAX_ACL_BYTES: usize = 64 << 10;
 
@@ -65,9 +69,34 @@ impl UndoLogs {
 
     /// That of what was done after so many steps had committed, if a file was changed then.
     fn folder(&self, steps: u64) -> Option<PathBuf> {
-        let folder = self.base.join(format!("{UNDO_PREFIX}{}-{steps}", self.job));
+        self.own_folder(steps, "")
+    }
+
+    fn own_folder(&self, steps: u64, suffix: &str) -> Option<PathBuf> {
+        let folder = self.base.join(format!("{UNDO_PREFIX}{}-{steps}{suffix}", self.job));
         let found = unlogged(|| folder.symlink_metadata()).ok()?;
         (found.is_dir() && found.uid() == rustix::process::geteuid().as_raw()).then_some(folder)
+    }
+
+    /// Why files may have changed since so many steps, beyond what the log says.
+    pub fn hints(&self, steps: u64) -> Vec<(Hint, PathBuf)> {
+        let all = self.own_folder(steps, HINTS_SUFFIX).and_then(|it| entries(&it).ok());
+        let hint = |entry: PathBuf| {
+            let (kind, _) =
+                Hint::ALL.into_iter().find(|it| entry.extension() == Some(it.1.as_ref()))?;
+            Some((kind, entry.read_link().ok()?))
+        };
+        all.into_iter().flatten().filter_map(hint).collect()
+    }
+
+    /// The path of the [`Ledger`](crate::ledger::Ledger) that was begun after so many steps.
+    pub fn ledger(&self, steps: u64) -> PathBuf {
+        self.base.join(format!("{UNDO_PREFIX}{}-{steps}{LEDGER_SUFFIX}", self.job))
+    }
+
+    /// Fails once a later attempt has begun.
+    pub fn check_attempt(&self) -> Result<()> {
+        self.attempt.check()
     }
 
     pub fn has(&self, steps: u64) -> bool {
@@ -84,27 +113,39 @@ impl UndoLogs {
 
     /// Those changes will stand.
     pub fn discard(&self, steps: u64) {
-        if let Some(folder) = self.folder(steps) {
+        for folder in ["", HINTS_SUFFIX].into_iter().filter_map(|it| self.own_folder(steps, it)) {
             remove(&folder, || true);
         }
     }
 
-    /// The counts of steps that have a log.
-    fn all(&self) -> Vec<u64> {
+    /// The job has ended, after so many steps.
+    pub fn discard_last(&self, steps: u64) {
+        self.discard(steps);
+        self.all(LEDGER_SUFFIX).into_iter().for_each(|it| _ = fs::unlink(self.ledger(it)));
+    }
+
+    /// The counts of steps that have a log, or what is named like one with this suffix.
+    fn all(&self, suffix: &str) -> Vec<u64> {
         let prefix = format!("{UNDO_PREFIX}{}-", self.job);
-        let steps = |it: PathBuf| it.file_name()?.to_str()?.strip_prefix(&prefix)?.parse().ok();
+        let steps = |it: PathBuf| {
+            it.file_name()?.to_str()?.strip_prefix(&prefix)?.strip_suffix(suffix)?.parse().ok()
+        };
         entries(&self.base).unwrap_or_default().into_iter().filter_map(steps).collect()
     }
 
     /// A crash may have come between a commit and the end of its log.
     pub fn discard_before(&self, steps: u64) {
-        self.all().into_iter().filter(|&it| it < steps).for_each(|it| self.discard(it));
+        ["", HINTS_SUFFIX]
+            .into_iter()
+            .flat_map(|it| self.all(it))
+            .filter(|&it| it < steps)
+            .for_each(|it| self.discard(it));
     }
 
     /// The job's logs that do not have this attempt's mark.
     pub fn unseen_by(&self, attempt: u64) -> Vec<PathBuf> {
         let is_unseen = |log: &PathBuf| !log.join(format!("{attempt}.seen")).is_symlink();
-        self.all().into_iter().filter_map(|it| self.folder(it)).filter(is_unseen).collect()
+        self.all("").into_iter().filter_map(|it| self.folder(it)).filter(is_unseen).collect()
     }
 
     /// A log keeps its date, which the files that it puts back are given.
@@ -140,6 +181,20 @@ impl UndoLogs {
         let aside = self.base.join(format!("{ASIDE_PREFIX}{}-{now_ms}-{secret:x}", self.job));
         let mut notes = read_notes(&log).map_err(|error| failed(&log, error))?;
         let then = log.metadata().map_err(|error| failed(&log, error))?;
+        // A program that no library can enter may have been handed a descriptor.
+        let is_all_seen = self.hints(steps).iter().all(|it| it.0 != Hint::Unseen);
+        let counts = if is_all_seen {
+            entries(&log).map_err(|error| failed(&log, error))?
+        } else {
+            Vec::new()
+        };
+        let appends = OwnAppends::read(&counts);
+        let wanted = notes
+            .iter()
+            .map(|it| appends.must_undo(it))
+            .collect::<std::result::Result<Vec<_>, _>>()?;
+        let mut wanted = wanted.into_iter();
+        notes.retain(|_| wanted.next() == Some(true));
         // What is new goes first, each folder after its files. Then a folder comes back before its files.
         notes.sort_by(|a, b| b.path.cmp(&a.path));
         let rights = Rights::read(&log, &notes).map_err(|error| failed(&log, error))?;
@@ -153,7 +208,9 @@ impl UndoLogs {
                 let outermost = note.path.ancestors().filter(|it| made.contains(it)).last();
                 let outermost = outermost.unwrap_or(&note.path);
                 let aside = Aside { folder: &aside, number, path: &note.path, outermost, attempt };
-                note.undo(&log, &aside).map_err(|error| failed(&note.path, error))
+                note.undo(&log, &aside)
+                    .and_then(|()| appends.clear(note))
+                    .map_err(|error| failed(&note.path, error))
             });
         attempt.check().map_err(|error| failed(&log, error))?;
         rights.put_back();

@@ -28,15 +28,17 @@ pub(crate) struct Note {
     pub mode: u32,
     pub group: u32,
     pub path: PathBuf,
+    /// Where the log has it.
+    pub entry: PathBuf,
 }
 
 impl Note {
     pub fn read(entry: &Path) -> Result<Self> {
-        let note = Self::parse(entry.read_link()?.as_os_str().as_bytes());
+        let note = Self::parse(entry.read_link()?.as_os_str().as_bytes(), entry);
         note.ok_or_else(|| std::io::ErrorKind::InvalidData.into())
     }
 
-    fn parse(text: &[u8]) -> Option<Self> {
+    fn parse(text: &[u8], entry: &Path) -> Option<Self> {
         let mut fields = text.splitn(7, |&byte| byte == b' ');
         let mut number = || str::from_utf8(fields.next()?).ok()?.parse::<u64>().ok();
         Some(Self {
@@ -47,6 +49,7 @@ impl Note {
             mode: number()? as u32,
             group: number()? as u32,
             path: OsStr::from_bytes(fields.next()?).into(),
+            entry: entry.into(),
         })
     }
 

@@ -7,6 +7,7 @@ too, and keep the answer to themselves. Python has no audit event for them, so t
 
 import functools
 import os
+import stat
 import sys
 from collections.abc import Callable
 from types import FrameType
@@ -14,6 +15,8 @@ from typing import Any
 
 from saltpan import _native
 from saltpan._restarts import listings
+
+_FIELDS = {"size": ("st_size",), "date": ("st_mtime_ns", "st_mtime")}
 
 
 class _Look:
@@ -28,13 +31,31 @@ class _Look:
         return self._call.__name__
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        if not _native.watches_inputs() or listings.watched_caller(sys._getframe().f_back):
+        if not _native.watches_inputs():
             return self._call(*args, **kwargs)
+        if caller := listings.watched_caller(nearest := sys._getframe().f_back):
+            found = self._call(*args, **kwargs)
+            _note_fields(args[0] if args else kwargs["path"], found, nearest, caller)
+            return found
         was_muted = _native.mute_looks(True)
         try:
             return self._call(*args, **kwargs)
         finally:
             _native.mute_looks(was_muted)
+
+
+def _note_fields(path: Any, found: Any, frame: FrameType | None, caller: FrameType) -> None:
+    """A file's size or date is an input if the code that gets the answer names it."""
+    if not (isinstance(found, os.stat_result) and stat.S_ISREG(found.st_mode)):
+        return
+    # `Path.stat` hands all of it on, and `os.path.getsize` or `Path.exists` only one thing.
+    while frame and frame is not caller and frame.f_code.co_name in ("stat", "lstat"):
+        frame = frame.f_back
+    if frame and not isinstance(path, int):
+        for what, names in _FIELDS.items():
+            if not set(names).isdisjoint(frame.f_code.co_names):
+                words = f"the {what} of the file {os.path.abspath(os.fsdecode(path))!a}"
+                _native.note_input(words, getattr(found, names[0]) % 2**64)
 
 
 class _Searched(list[Any]):
