@@ -6,6 +6,6 @@
 
 **Fix.** Every store is read through `CheckedStore`, which gives Zarr such metadata as libnetcdf means it (`transfer/_nczarr.py`).
 
-**Cost.** Metadata of format 2 is parsed three times.
+**Cost.** An array's metadata in format 2 is parsed twice more.
 
 **Test.** `transfer/test_second_readers.py::test_a_store_of_libnetcdf_reads_as_it_was_written`.

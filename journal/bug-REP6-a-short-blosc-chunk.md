@@ -4,7 +4,7 @@
 
 **Cause.** numcodecs gives Blosc no length of its input.
 
-**Fix.** `transfer/_checked_zarr.py` puts a codec after each Blosc, also inside shards, which compares the frame with the length in its header. An error of a single file's import now names the file.
+**Fix.** `transfer/_checked_zarr.py` checks before each Blosc, also inside shards. That compares the frame with the length in its header. An error of a single file's import now names the file.
 
 **Cost.** One more call for each chunk.
 

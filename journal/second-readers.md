@@ -16,7 +16,7 @@ The node's sample for an import in place is compared with the same library, so i
 |---|---|
 | Check in the store | It does not see the chunks inside a shard, or a Blosc behind a checksum. |
 | Replace Blosc in the registry | It would change the program's other uses of Zarr. |
-| **A codec that follows each Blosc** | Chosen. |
+| **A codec that follows each Blosc** | Chosen for format 3. In format 2 each codec costs a hop to a thread, so there it is a subclass of Blosc. |
 
 **What the tests found.** `tests/transfer/test_second_readers.py` compares with h5py on random scales, with what libnetcdf wrote, and with tensorstore.
 It showed that netCDF4 leaves a file open and locked when it raises, and that the errors of a single file's import did not name it.

@@ -106,3 +106,22 @@ def test_a_mount_that_has_lost_its_standby_opens_no_netcdf_file(stand_ins, pool,
 
         wait_until(is_refused, "the mount notices")
         assert (np.load(mount / "bay/sst.npy") == VALUES[:3]).all()
+
+
+@needs_a_standby
+@pytest.mark.open_bug("K124")
+def test_a_reader_gets_no_wrong_value_once_both_processes_are_killed(stand_ins, pool, tmp_path):
+    create(pool, VALUES[:100])
+    serve = [COMMAND, "mount", "--foreground", mount := tmp_path / "mount"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with contextlib.ExitStack() as stack:
+        server = subprocess.Popen(serve, env=stand_ins.env, stdout=subprocess.PIPE)
+        stack.enter_context(server).stdout.readline()
+        stack.callback(tool, "fusermount3", "-uz", mount)
+        read = [sys.executable, "-c", RETRIES, mount / "bay.nc"]
+        (reader := stack.enter_context(subprocess.Popen(read, **pipes))).stdout.readline()
+        for pid in (*children_of(server), server.pid):
+            os.kill(pid, signal.SIGKILL)
+            wait_until(lambda pid=pid: not _is_running(pid), "a process of the mount ends")
+        printed = reader.communicate("\n")[0].split()
+    assert {*printed} <= {digest(VALUES[step]) for step in range(53, 60)}

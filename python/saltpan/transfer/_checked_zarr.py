@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 import zarr
-from numcodecs.abc import Codec  # type: ignore[import-untyped]
+from numcodecs import Blosc  # type: ignore[import-untyped]
 from zarr.abc.codec import BytesBytesCodec
 from zarr.abc.store import RangeByteRequest, Store
 from zarr.codecs import ShardingCodec
@@ -19,7 +19,7 @@ from saltpan.transfer import _nczarr
 from saltpan.transfer._formats import ZARR_CHUNK
 
 FRAME_CHECK = "saltpan.blosc_frame"
-"""The name of a codec that follows Blosc in a `checked` array, and changes no byte."""
+"""The name of a codec that follows Blosc in a `checked` array of format 3, and changes no byte."""
 _BLOSC_HEADER_BYTES = 16
 
 
@@ -58,13 +58,15 @@ def checked(array: Any) -> Any:
     """The same array, which raises for a Blosc frame that is shorter than its header says."""
     metadata = array.metadata
     if metadata.zarr_format == 3:
-        metadata = replace(metadata, codecs=(*_with_checks(metadata.codecs),))
+        if (codecs := (*_with_checks(metadata.codecs),)) == metadata.codecs:
+            return array
+        metadata = replace(metadata, codecs=codecs)
     else:
-        chain = []
-        for codec in filter(None, [*(metadata.filters or ()), metadata.compressor]):
-            chain += [codec, _Format2Check()] if codec.codec_id == "blosc" else [codec]
-        if any(isinstance(it, _Format2Check) for it in chain):
-            metadata = replace(metadata, filters=(*chain[:-1],), compressor=chain[-1])
+        filters = metadata.filters and (*map(_with_check, metadata.filters),)
+        compressor = _with_check(metadata.compressor)
+        if not any(isinstance(it, _CheckedBlosc) for it in (*(filters or ()), compressor)):
+            return array
+        metadata = replace(metadata, filters=filters, compressor=compressor)
     return zarr.Array(zarr.AsyncArray(metadata, array.store_path))
 
 
@@ -75,7 +77,7 @@ def _with_checks(codecs: Iterable[Any]) -> Iterator[Any]:
             continue
         yield codec
         if codec.to_dict()["name"].removeprefix("numcodecs.") == "blosc":
-            yield _Format3Check()
+            yield _FrameCheck()
 
 
 def _check_frame(frame: Any) -> None:
@@ -85,19 +87,20 @@ def _check_frame(frame: Any) -> None:
         raise OSError(f"a chunk in Blosc is cut short, at {len(data):,} bytes")
 
 
-class _Format2Check(Codec):  # type: ignore[misc]
-    codec_id = FRAME_CHECK
+def _with_check(codec: Any) -> Any:
+    if not isinstance(codec, Blosc):
+        return codec
+    return _CheckedBlosc.from_config({k: v for k, v in codec.get_config().items() if k != "id"})
 
-    def encode(self, buf: Any) -> Any:
-        return buf
 
+class _CheckedBlosc(Blosc):  # type: ignore[misc]
     def decode(self, buf: Any, out: Any = None) -> Any:
         _check_frame(buf)
-        return buf
+        return super().decode(buf, out)
 
 
 @dataclass(frozen=True)
-class _Format3Check(BytesBytesCodec):
+class _FrameCheck(BytesBytesCodec):
     is_fixed_size = True
 
     def to_dict(self) -> dict[str, Any]:

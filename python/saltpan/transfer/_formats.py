@@ -103,9 +103,9 @@ class Reader:
         if (is_folder := path.is_dir()) and _kinds.of(path) == Kind.ICECHUNK:
             return str(_reader_of(Kind.ICECHUNK).snapshot_id(path, self.revision))
         digest, path = hashlib.sha256(), path.resolve()
-        for file in _files_under(path) if is_folder else [path]:
+        for file in _files_under(path) if is_folder else [str(path)]:
             with contextlib.suppress(FileNotFoundError):  # A broken link reads as a missing chunk.
-                stat = file.stat()  # Unlike mtime, ctime cannot be set.
+                stat = os.stat(file)  # Unlike mtime, ctime cannot be set.
                 facts = (file, stat.st_size, stat.st_mtime_ns, stat.st_ctime_ns)
                 digest.update(repr(facts).encode())
         return digest.hexdigest()
@@ -153,11 +153,11 @@ def _holds(dtype: np.dtype[Any], value: Any) -> bool:
     return True
 
 
-def _files_under(path: Path) -> Iterator[Path]:
+def _files_under(path: Path) -> Iterator[str]:
     for folder, folders, names in os.walk(path, followlinks=True):
         folders.sort()
-        yield Path(folder)  # Its ctime tells if it was away for a while.
-        yield from (Path(folder, name) for name in sorted(names))
+        yield folder  # Its ctime tells if it was away for a while.
+        yield from (f"{folder}/{name}" for name in sorted(names))
 
 
 def is_store_or_empty(folder: Path) -> bool:

@@ -5,6 +5,7 @@ import ctypes
 import math
 import os
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from typing import Any
 
@@ -17,7 +18,7 @@ Id = ctypes.c_int64
 _DEFAULT, _READ_ONLY, _VIRTUAL = Id(0), 0, 3
 _ALL, _SET, _AND, _STRING, _ENDS_AT_NUL = 3, 0, 2, 3, 0
 _NULL = 2
-_SCANNED_BYTES = 4 << 20
+_SCANNED_BYTES, _SMALL_CACHE_BYTES = 4 << 20, 64 << 10
 _MOST_AXES, _LONGEST_PATH = 32, 4096
 _Lengths = ctypes.c_uint64 * _MOST_AXES
 _Visitor = ctypes.CFUNCTYPE(ctypes.c_int, Id, ctypes.c_char_p, ctypes.c_void_p)
@@ -34,6 +35,22 @@ class Mapping:
     dataset: str
     own: Id
     source: Id
+
+
+class _CacheSettings(ctypes.Structure):
+    """The start of `H5AC_cache_config_t`, and room for the rest."""
+
+    _fields_ = (
+        ("version", ctypes.c_int),
+        ("tracing", ctypes.c_char * (3 + 1025)),
+        ("evictions_enabled", ctypes.c_bool),
+        ("set_initial_size", ctypes.c_bool),
+        ("initial_size", ctypes.c_size_t),
+        ("min_clean_fraction", ctypes.c_double),
+        ("max_size", ctypes.c_size_t),
+        ("min_size", ctypes.c_size_t),
+        ("rest", ctypes.c_char * 1024),
+    )
 
 
 class File(contextlib.ExitStack):
@@ -60,6 +77,17 @@ class File(contextlib.ExitStack):
 
         _C.H5Giterate(self._id, os.fsencode(f"/{group}"), None, _Visitor(note), None)
         return names
+
+    def shrink_cache(self) -> None:
+        """Keep little of its metadata in memory, for as long as any handle has it open.
+
+        A node of an index of chunks takes about seven times what the cache counts for it.
+        """
+        settings = _CacheSettings(version=1)
+        if _C.H5Fget_mdc_config(self._id, ctypes.byref(settings)) >= 0:
+            settings.set_initial_size = True
+            settings.initial_size = settings.max_size = settings.min_size = _SMALL_CACHE_BYTES
+            _C.H5Fset_mdc_config(self._id, ctypes.byref(settings))
 
     def is_group(self, name: str) -> bool:
         """Whether a path leads to a group."""
@@ -109,6 +137,12 @@ class File(contextlib.ExitStack):
         axes = _C.H5Sget_simple_extent_dims(space, lengths, None)
         return [*lengths[:axes]]
 
+    def is_stored_elsewhere(self, dataset: Id) -> bool:
+        """Whether it is virtual, or has external storage."""
+        settings = self._settings(dataset)
+        is_virtual = _C.H5Pget_layout(settings) == _VIRTUAL
+        return bool(is_virtual or _C.H5Pget_external_count(settings) > 0)
+
     def mappings(self, dataset: Id) -> list[Mapping]:
         """The parts of a virtual dataset. Other datasets have none."""
         settings, count = self._settings(dataset), ctypes.c_size_t()
@@ -155,14 +189,19 @@ class File(contextlib.ExitStack):
 
     def _open(self, function: str, closer: str, *arguments: Any) -> Id:
         if (handle := Id(_number(function, *arguments))).value >= 0:
-            self.callback(_C[closer], handle)
+            self.callback(getattr(_C, closer), handle)
         return handle
 
 
 def _number(function: str, *arguments: Any) -> int:
+    return int(_wide(function)(*arguments))
+
+
+@cache
+def _wide(function: str) -> Any:
     call = _C[function]
     call.restype = ctypes.c_int64
-    return int(call(*arguments))
+    return call
 
 
 def _text(function: str, *arguments: Any) -> str:

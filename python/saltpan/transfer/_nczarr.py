@@ -15,6 +15,8 @@ _TEXT_TYPE = re.compile(r"[<>|][SU]1")
 
 def mended(name: str, text: bytes) -> bytes:
     """A metadata file of format 2, as Zarr would have written it. Others stay as they are."""
+    if name == ".zattrs" and b"_nczarr_attr" not in text.lower():
+        return text
     try:
         given = json.loads(text)
         if name == ".zarray":

@@ -20,6 +20,7 @@ from saltpan._encoding import encode_element
 from saltpan.transfer import (
     _classic,
     _foreign_types,
+    _hdf5,
     _kinds,
     _libnetcdf,
     _plain_hdf5,
@@ -34,6 +35,8 @@ _LIBRARY = threading.RLock()
 """libnetcdf is not thread-safe. The pool's side of a copy still runs in parallel."""
 _HANDLES: dict[object, tuple[Any, str]] = {}
 _USERS = Counter[object]()
+_MANY_CHUNKS = 4096
+"""The index of more would take over a megabyte in HDF5's cache, in each file that is open."""
 
 
 class _Raw:
@@ -201,9 +204,17 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
     )
     if file.disk_format == "HDF5":
         _plain_hdf5.mark(path, dataset)
+        if sum(map(_count_chunks, dataset.variables)) > _MANY_CHUNKS:
+            with _hdf5.File(path) as same:
+                same.shrink_cache()
     for name in (each for each in drop if each in found):
         dataset.note_dropped(name, found[name].dimensions, _readable_attrs(found[name]))
     return dataset
+
+
+def _count_chunks(variable: Variable) -> int:
+    lengths = zip(variable.shape, variable.data.chunks or (), strict=False)
+    return math.prod(math.ceil(whole / chunk) for whole, chunk in lengths)
 
 
 @contextlib.contextmanager

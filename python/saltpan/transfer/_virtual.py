@@ -21,7 +21,7 @@ def stored_elsewhere(path: Path, variables: Iterable[str]) -> dict[str, str]:
             group, last = posixpath.split(variable)
             for name in (variable, posixpath.join(group, RENAMED + last)):
                 dataset = file.dataset(name)
-                if dataset and (file.mappings(dataset) or file.raw_files(dataset)):
+                if dataset and file.is_stored_elsewhere(dataset):
                     found[variable] = name
     return found
 
