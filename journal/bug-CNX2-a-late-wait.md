@@ -1,4 +1,4 @@
-# CNX2: `MPI_Wait` after a failed transaction gave SIGSEGV
+# CNN2: `MPI_Wait` after a failed transaction gave SIGSEGV
 
 **Found by** an independent tester (a model).
 

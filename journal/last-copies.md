@@ -17,6 +17,8 @@ A lost table still stops only exports under an archive (AVT5): its array cannot 
 
 ## Can the files go?
 
+`tests/archives/test_model.py` runs random commands, deletes all that each has declared free, and reads everything from its files.
+
 | Option | Result |
 |---|---|
 | A warning at the end | A script that runs `stage --keep && rm` does not read it. |

@@ -1,5 +1,6 @@
 """Prefixes on S3 as archives: what nodes read there, for whom, and what they keep to themselves."""
 
+import contextlib
 import ipaddress
 import json
 import ssl
@@ -70,6 +71,19 @@ def test_kept_bytes_need_no_object(pool, s3, indexed):
     stage(pool, "d", keep=True)
     s3.delete(indexed)
     np.testing.assert_array_equal(pool.open("d/temp")[...], field())
+
+
+@pytest.mark.open_bug("K122")
+def test_damage_before_the_first_read_gives_no_wrong_value(pool, s3, prefix, tmp_path):
+    def rotten(request):
+        status, headers, body = request.forward()
+        return status, headers, body and bytes([body[0] ^ 0x80]) + body[1:]
+
+    path = write_netcdf(tmp_path / "a.nc", field(), format="NETCDF3_CLASSIC")
+    in_place(pool, [s3.put(path, f"{prefix}/a.nc")], "d")
+    s3.answer = rotten
+    with contextlib.suppress(saltpan.RangeLost):
+        np.testing.assert_array_equal(pool.open("d/temp")[...], field())
 
 
 def test_rep4_an_object_with_an_empty_etag_is_copied(pool, s3, prefix, tmp_path):

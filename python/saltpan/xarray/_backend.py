@@ -227,13 +227,16 @@ def _decode(
 def _widen_packing(raw: xr.Variable) -> dict[str, Any]:
     """Where xarray would overflow or round in the type of a scale, give it a plain number.
 
-    That is so for an integer scale, and for times in 32-bit integers. Returns what it replaced.
+    That is so for an integer scale, and for times in 32-bit integers. With an array of one, as
+    h5py gives, it would unpack to objects. Returns what it replaced.
     """
     packing = {key: raw.attrs[key] for key in _cf.PACKING if key in raw.attrs}
     kinds = {np.asarray(it).dtype.kind if np.size(it) == 1 else "" for it in packing.values()}
     is_time = " since " in str(raw.attrs.get("units")) and raw.dtype.str[1:] in ("i4", "u4")
     overflows = raw.dtype.kind in "iu" and kinds <= {*"iu"}
-    if not (overflows or (is_time and len(packing) == 2 and kinds == {"f"})):
+    rounds = is_time and len(packing) == 2 and kinds == {"f"}
+    is_array = any(map(np.ndim, packing.values())) and kinds <= {*"iuf"}
+    if not (overflows or rounds or is_array):
         return {}
     raw.attrs = raw.attrs | {key: np.asarray(it).item() for key, it in packing.items()}
     return packing

@@ -3,6 +3,7 @@
 //! - `read`: from some bytes of an extent to the parts of chunks that have them.
 //! - `staging`: each chunk is decoded by one node, which keeps it on its flash for the whole pool.
 //! - `dependents`: whether anything in the pool rests on some files.
+//! - `seen`: checksums of what has been read from users' files.
 //! - `streams`: how far to stage ahead of a reader.
 //! - `store`: the names and the chunks of the Zarr stores that the pool writes.
 
@@ -10,6 +11,7 @@ mod damage;
 mod dependents;
 mod memo;
 mod read;
+mod seen;
 mod staging;
 pub(crate) mod state;
 pub(crate) mod store;

@@ -316,6 +316,7 @@ async fn load(
     is_read: bool,
 ) -> Result<Bytes, SourceFault> {
     let (decoded, room) = decode(node, chunk).await?;
+    node.external.seen.check(name, &chunk.file, &decoded)?;
     let piece = |start: usize| {
         let end = decoded.len().min(start + PIECE_BYTES as usize);
         (piece_at(name, start as u64), decoded.slice(start..end))

@@ -12,6 +12,7 @@ use saltpan_proto::{Error, ExtentId, Result};
 use saltpan_runtime::Archives;
 
 use super::memo::Memo;
+use super::seen::Seen;
 use super::streams::Streams;
 use crate::budget::ByteSemaphore;
 
@@ -30,6 +31,7 @@ pub(crate) struct External {
     /// Chunks that are on their way to an archive. To read one may take room for decoding.
     pub encoding: ByteSemaphore,
     pub streams: Streams,
+    pub(super) seen: Seen,
     /// By archive, the stores that nothing maps and that may be the only copy, if this node looks after it.
     pub unmapped_stores: Mutex<BTreeMap<String, BTreeSet<String>>>,
     /// The failed reads of stores that are being looked into, each by its extent and its first byte.
@@ -49,6 +51,7 @@ impl External {
             decoding: ByteSemaphore::new(memory_bytes / 8),
             encoding: ByteSemaphore::new(memory_bytes / 8),
             streams: Streams::new((memory_bytes / 4).min(1 << 30)),
+            seen: Seen::new(memory_bytes),
             unmapped_stores: Mutex::default(),
             suspects: Mutex::default(),
             misses: Mutex::default(),

@@ -20,9 +20,17 @@ const ROWS: u64 = 192;
 
 /// Three nodes, and an array whose chunks of 1 MiB span so many rows. Each byte is its chunk's number.
 async fn start(world: &World, flash_bytes: u64, chunk_rows: u64) -> (Pool, Vec<Node>) {
+    start_on(world, Arc::new(FakeArchives::new(world.rng(), &["a"])), flash_bytes, chunk_rows).await
+}
+
+async fn start_on(
+    world: &World,
+    archives: Arc<FakeArchives>,
+    flash_bytes: u64,
+    chunk_rows: u64,
+) -> (Pool, Vec<Node>) {
     let memory = |it| Config { memory_bytes: 32 * MIB, ..it };
     let (pool, nodes) = Pool::with_flash(world.clone(), 3, flash_bytes, memory).await;
-    let archives = Arc::new(FakeArchives::new(world.rng(), &["a"]));
     nodes.iter().for_each(|node| node.engine.read_from(archives.clone()));
     let (width, across) = (MIB / chunk_rows, BLOCK_BYTES * chunk_rows / MIB);
     let numbers = 0..ROWS / chunk_rows * across;
@@ -109,4 +117,20 @@ fn sweeps_of_three_times_the_flash_do_not_thrash() {
             }
         });
     }
+}
+
+/// K122. The flash has no room for the last chunks, so they are read from their files again.
+#[test]
+fn a_chunk_that_changes_under_its_fingerprint_fails_once_it_has_been_read() {
+    World::run(0, async |world| {
+        let archives = Arc::new(FakeArchives::new(world.rng(), &["a"]));
+        let (_pool, nodes) = start_on(&world, archives.clone(), ROWS * MIB / 9, 1).await;
+        let txn = begin(&nodes[0].engine, Intent::Read, 0..ROWS).await;
+        read(&txn, 0..ROWS).await;
+        sleep(Duration::from_secs(60)).await;
+        archives.add_file("a", &(ROWS - 1).to_string(), Bytes::from(vec![0; MIB as usize]));
+        let plan = txn.plan(0, (ROWS - 1) * BLOCK_BYTES..ROWS * BLOCK_BYTES).await.unwrap();
+        let error = txn.read(&plan, &mut vec![0; BLOCK_BYTES as usize], Urgency::Demand).await;
+        assert!(error.unwrap_err().message.contains("other values than at an earlier read"));
+    });
 }
