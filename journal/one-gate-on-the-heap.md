@@ -22,7 +22,7 @@ The rules: a share has a total (`PooledShares`, and the slots'); only a cache ke
 ## How the gate differs from the trial
 
 - **It counts live bytes, and not resident ones.** Memory that the allocator keeps is used again, and counting it could close the gate for good. So fragmentation is not seen; the node trims that when it holds half of its memory.
-- **A commit is gated inside the engine,** within the timeout that could already drop it. `give_up` then decides, so a commit that has landed is reported as such.
+- **A commit is gated inside the engine,** within the timeout that could already drop it. `give_up` then decides, so a commit that has landed is reported as such. `engine::short_of_memory` closes the gate at each moment of a commit.
 - **Stores are not gated.** One that is dropped before its turn lets later ones overtake earlier ones, and a doomed writer can still read its bytes. They are bounded by the outbox, and free the program's slots.
 - **Light calls go on until the second level,** so one user's heavy calls do not stop another's small ones.
 - **Unsaved steps are in the heap but can be spilled,** so they raise the limits by their size.
@@ -33,6 +33,18 @@ The rules: a share has a total (`PooledShares`, and the slots'); only a cache ke
 
 - A total on slots was not enough for LIM6, nor totals on plans for LIM9: the nodes lived, and most programs failed. Their files have the second causes. A script that only asks whether the node lives hides that.
 - LIM10 was not only spare capacity.
+
+## The other holes that a review named
+
+| Hole | Now |
+|---|---|
+| Each cached map, each `own` map and each update's map could grow to the whole bound | All are under `MapBudget`. |
+| Lookups had no total over users | They have. |
+| A fill value of up to 4 KiB was not charged to its range | It is. |
+| A plan of many extents grew within one poll, where the gate cannot see it | It yields every 8,192 parts. A point's series through some hundred thousand extents can still be refused on a stand-in: each part takes several times the 64 bytes that `PlanRoom` reckons. |
+| The log that is kept during a transfer had 32 MiB on any node | An eighth of a small node's memory, or the snapshot's size. |
+| Locks are outside the footprint, and a voter that installs a snapshot has two directories | Unchanged. With a directory full of attributes or of pieces, 24,000 or 48,000 ranges locked, and a paused voter catching up, the heap peaked at 53 MiB of 64, and 112 of 256. No node died, and all restarted in less. |
+| Reads keep series and tables that their caches have evicted | Only while they last, and loads have a total. |
 
 ## What is not done
 

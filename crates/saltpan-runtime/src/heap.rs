@@ -6,7 +6,7 @@
 //! as a call starts would miss the calls that all start together, and grow afterwards.
 //!
 //! The gate is a backstop: no ordinary load should reach it. It is open until it is given
-//! [limits](Heap::set_limits), so also in a simulation, whose nodes share one heap.
+//! [limits](Heap::set_limits), which a simulated node gets only from a test.
 
 use std::cell::Cell;
 use std::pin::{Pin, pin};
@@ -62,7 +62,7 @@ pub struct HeapReport {
 }
 
 impl Heap {
-    const fn new() -> Self {
+    pub(crate) const fn new() -> Self {
         Self {
             live_bytes: AtomicI64::new(0),
             peak_bytes: AtomicI64::new(0),

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::{Caller, Metrics};
+use crate::{Caller, HEAP, Heap, Metrics};
 
 /// What stands behind a [`Host`]: a real machine, or a simulated one.
 pub trait Platform: Send + Sync + 'static {
@@ -22,6 +22,10 @@ pub trait Platform: Send + Sync + 'static {
     /// The date in seconds since 1970, which may jump either way. A simulation has none.
     fn unix_time_s(&self) -> u64 {
         0
+    }
+    /// The gate on its heap. A simulated node has its own, which only a test fills.
+    fn heap(&self) -> &Heap {
+        &HEAP
     }
 }
 
@@ -72,6 +76,11 @@ impl Host {
     /// See [`Platform::unix_time_s`].
     pub fn unix_time_s(&self) -> u64 {
         self.platform.unix_time_s()
+    }
+
+    /// See [`Platform::heap`].
+    pub fn heap(&self) -> &Heap {
+        self.platform.heap()
     }
 
     /// The node's counters.

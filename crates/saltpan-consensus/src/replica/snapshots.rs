@@ -33,7 +33,8 @@ const DECODE_TIMEOUT: Duration = Duration::from_secs(120);
 const IDLE_TICKS: u64 = 200;
 /// How much of the applied log stays in memory, for replicas that lag a little.
 const KEPT_LOG_BYTES: usize = 4 << 20;
-/// And for one that is being sent a snapshot, and must go on from there; more for a larger snapshot.
+/// And for one that is being sent a snapshot, and must go on from there; more for a larger snapshot,
+/// and at most an eighth of a small node's memory.
 const KEPT_LOG_BYTES_IN_TRANSFER: usize = 32 << 20;
 
 #[derive(Default)]
@@ -87,7 +88,9 @@ impl Snapshots {
         let offer = log.offer.as_ref().map(|offer| (offer.position.index, offer.directory.len()));
         let (offered, offer_bytes) = offer.unwrap_or((u64::MAX, 0));
         log.trim(up_to.min(offered), KEPT_LOG_BYTES);
-        log.trim(up_to, KEPT_LOG_BYTES_IN_TRANSFER.max(offer_bytes));
+        let in_transfer =
+            KEPT_LOG_BYTES_IN_TRANSFER.min(cx.shared.config.memory_bytes as usize / 8);
+        log.trim(up_to, in_transfer.max(offer_bytes));
     }
 
     pub fn tick(&mut self, cx: &Context, raft: &mut RaftNode) {

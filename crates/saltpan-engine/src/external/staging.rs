@@ -18,7 +18,7 @@ use saltpan_proto::external::{
     Codec, Fingerprint, SourceFault, SourceFile, StoredChunk, most_chunk_bytes,
 };
 use saltpan_proto::{BLOCK_BYTES, ExtentId, NodeId, ShardName, schema};
-use saltpan_runtime::{HEAP, Handler, Lane, Message, Service};
+use saltpan_runtime::{Handler, Lane, Message, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -77,7 +77,7 @@ impl Handler for StagingHandler {
             let Ok(request) = message.decode() else { return Message::default() };
             let served = serve(&self.0, &request, Some(&self.0.external.serving)).map(Ok);
             // A refusal has the asker read the file itself.
-            let served = HEAP.gated(served).await;
+            let served = self.0.host.heap().gated(served).await;
             match served.unwrap_or_else(|error| Err(SourceFault::Unavailable(error.message))) {
                 Ok((is_staged, bytes)) => Message::with_body(&Reply::Ok(is_staged), bytes),
                 Err(fault) => Message::new(&Reply::Err(fault)),

@@ -17,7 +17,7 @@ use saltpan_proto::{
     ArrayId, Committed, Error, ErrorKind, Incarnation, Intent, MAX_COMMIT_PIECES, NodeId, Outcome,
     Reason, Result, Revision, Series, Source, TxnId, Version,
 };
-use saltpan_runtime::{Caller, Counter, HEAP, PooledPermit};
+use saltpan_runtime::{Caller, Counter, PooledPermit};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::cohort::Peer;
@@ -81,7 +81,7 @@ pub(super) async fn commit(
     // If the gate drops it, the directory has the last word, as it does after a timeout.
     let published = {
         let work = std::pin::pin!(work);
-        timeout_at(stop_at, HEAP.gated_in_place(work)).await
+        timeout_at(stop_at, txn.node.host.heap().gated_in_place(work)).await
     };
     let too_slow =
         || Error::refused("it could not be saved in time; see `saltpan status`, and run it again");

@@ -6,6 +6,8 @@ const RUNS_PER_TURN: u64 = 256 << 10;
 const RUNS_PER_GROUP: u64 = 16;
 /// Likewise for cutting a tile.
 const RUNS_PER_TILE: u64 = 128;
+/// Likewise for finding the extent of a plan's part.
+const RUNS_PER_PART: u64 = 32;
 /// Likewise for decoding a frame.
 const RUNS_PER_FRAME: u64 = 2048;
 
@@ -22,6 +24,10 @@ impl Pacer {
 
     pub async fn count_tile(&mut self) {
         self.count(RUNS_PER_TILE).await;
+    }
+
+    pub async fn count_parts(&mut self, parts: usize) {
+        self.count(parts as u64 * RUNS_PER_PART).await;
     }
 
     pub async fn count_frames(&mut self, frames: u64) {

@@ -354,7 +354,13 @@ impl Plan {
                 pacer.count_tile().await;
             }
             for (packed, entry) in entries {
+                let before = self.parts.len();
                 self.push_entry(&mut locator, &entry, packed)?;
+                // One entry may span thousands of extents, and the gate on the heap looks between polls.
+                pacer.count_parts(self.parts.len() - before).await;
+                if self.pieces() > most_pieces {
+                    return Ok(());
+                }
             }
             next = selection.packed_within(page.covers.clone()).end;
         }

@@ -258,7 +258,7 @@ impl PendingTxn {
         blocks: Arc<BlockCache>,
     ) -> Result<Arc<OpenTxn>> {
         // Several layers keep a copy of each range's description.
-        let text = |it: &Opened| 3 * (it.array.spec.name.len() + it.array.spec.dtype.len()) as u64;
+        let text = |it: &Opened| 3 * it.array.spec.text_bytes() as u64;
         let runs: Vec<_> = (0..ranges.len()).map(|range| engine.written_runs(range)).collect();
         let more_bytes =
             engine.ranges().iter().map(text).sum::<u64>() + runs.iter().sum::<u64>() * RUN_BYTES;

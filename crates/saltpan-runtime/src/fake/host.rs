@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
 use super::{SeededRng, World};
-use crate::{Host, Metrics, Platform};
+use crate::{Heap, Host, Metrics, Platform};
 
 /// One run of one process, from its start until it is killed. Clones share it.
 #[derive(Clone)]
@@ -17,6 +17,7 @@ pub struct FakeHost {
     vitals: Arc<Vitals>,
     rng: SeededRng,
     metrics: Metrics,
+    heap: Arc<Heap>,
     booted: Duration,
 }
 
@@ -44,6 +45,7 @@ impl FakeHost {
             vitals: Arc::default(),
             rng: world.rng(),
             metrics: Metrics::default(),
+            heap: Heap::new().into(),
             booted: world.now(),
         }
     }
@@ -118,6 +120,10 @@ impl Platform for FakeHost {
             tokio::time::sleep(takes).await;
             job();
         }));
+    }
+
+    fn heap(&self) -> &Heap {
+        &self.heap
     }
 
     fn random(&self) -> u64 {
