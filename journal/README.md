@@ -812,6 +812,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K118](bug-K118-an-open-input-started-again.md) | A restart read an open input from its start again |
 | [STP8](bug-STP8-old-and-new-input-rows-were-mixed.md) | A restart mixed an input's old and new values |
 | [STP9](bug-STP9-workers-arrays-were-not-followed.md) | A job was carried on over a restored array that its workers wrote |
+| [TRY1](bug-TRY1-a-solver-was-taken-for-a-future.md) | A solver was taken for a future |
+| [TRY5](bug-TRY5-constants-and-listeners-were-refused.md) | A restart refused `MPI.IN_PLACE` and log listeners |
 | [RUN3](bug-RUN3-variables-not-looked-at.md) | Some variables were never looked at |
 | [RUN4](bug-RUN4-listings-and-attributes.md) | A listing or an attribute showed the job's own later changes |
 | [RUN5](bug-RUN5-drain-of-a-value-read-back.md) | A drain ended a job that read a value back over two loops |

@@ -35,6 +35,18 @@ REFUSED = {
         "from tqdm import tqdm; x = tqdm(iter(range(9)))", "", "next(iter(x))"
     ),
     "cursor": adding(SQLITE + "x = db.execute('values (1), (2), (4), (8)')", "", "next(x)[0]"),
+    # TRY1.
+    "solver": adding(
+        "from scipy.integrate import ode\n"
+        "x = ode(lambda t, y: -y).set_integrator('dopri5').set_initial_value([1.0])",
+        "x.integrate(x.t + 1)",
+        "x.t",
+    ),
+    "like a future": adding(
+        "class Run:\n n = 0\n def add_done_callback(self): pass\nx = [Run()]",
+        "x[0].n += 1",
+        "x[0].n",
+    ),
     # SCI5.
     "table": adding(SQLITE + "x = db", "x.execute('insert into t values (1)')", "x.total_changes"),
     "curves": adding(AXES, "x.plot([1])", "len(x.lines)"),
@@ -88,6 +100,33 @@ CARRIED_ON = {
         "ticks = m.ticker.MaxNLocator(3)",
         "x = m.figure.Figure(dpi=9).subplots(); x.imshow([[0]], colours, norm)\n"
         "x.xaxis.set_major_locator(ticks); x.figure.savefig(io.BytesIO())",
+        "1",
+    ),
+    # TRY5.
+    "in place": adding(
+        "from mpi4py.MPI import COMM_SELF, IN_PLACE",
+        "COMM_SELF.Allreduce(IN_PLACE, np.ones(1))",
+        "1",
+    ),
+    "listener": adding(
+        "import logging, logging.handlers as h, queue; log = logging.getLogger('a')\n"
+        "held = h.MemoryHandler(99); ear = h.QueueListener(queue.Queue(), held)\n"
+        "log.addHandler(h.QueueHandler(ear.queue)); log.addHandler(held); ear.start()",
+        "log.warning('a')",
+        "1",
+    )
+    + "\near.stop(); held.close()",
+    "colour bar": adding(
+        "import matplotlib as m, matplotlib.figure\n"
+        "colours = m.cm.ScalarMappable(m.colors.Normalize(0, 1))",
+        "x = m.figure.Figure().subplots(); x.figure.colorbar(colours, ax=x)",
+        "1",
+    ),
+    "semaphore": adding(
+        "import asyncio; loop, limit = asyncio.new_event_loop(), asyncio.Semaphore(1)\n"
+        "async def get():\n async with limit: await asyncio.sleep(0)\n"
+        "async def both(): await asyncio.gather(get(), get())",
+        "loop.run_until_complete(both())",
         "1",
     ),
     "compiled": adding("import numba; twice = numba.njit(lambda n: 2 * n)", "", "twice(1)"),

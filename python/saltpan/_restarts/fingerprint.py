@@ -24,7 +24,7 @@ from saltpan._memory import process_limit_bytes
 from saltpan._native import hash_bytes
 from saltpan._node import Node, Pin
 from saltpan._restarts.files import is_open_to_write
-from saltpan._restarts.handles import UnseenError, contents_of, holds_nothing, is_within
+from saltpan._restarts.handles import UnseenError, contents_of, holds_nothing, is_future, is_within
 from saltpan.transaction import Transaction
 
 UNKNOWN = -1
@@ -173,8 +173,7 @@ class Fingerprints:
             return value.version
         if issubclass(kind, Transaction):
             return self._each(value._ranges)
-        # A future of any library has one result.
-        if hasattr(kind, "add_done_callback") or hasattr(kind, "successful"):
+        if is_future(value) and not self._is_own(kind.__module__):  # It has one result.
             return _identity(value)
         if kind is _CACHED and self._is_own(value.__module__):
             return value.cache_info().misses, self._digest(value.__wrapped__)

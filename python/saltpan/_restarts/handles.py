@@ -15,6 +15,10 @@ Contents = Callable[[Any], Any]
 """Gives the part of an object that may hold a result, or raises `UnseenError`."""
 
 
+_OF_LAST_BAR = ("colorbar", "colorbar_cid")
+"""A mappable remembers the last figure that has used it for a colour bar."""
+
+
 class UnseenError(Exception):
     """An object may hold what cannot be seen."""
 
@@ -53,10 +57,10 @@ def _drawing(start: Any) -> list[Any]:
     found, waiting, seen = list[Any](), [start], {id(start)}
     for holder in waiting:
         if isinstance(holder, list | tuple | dict):
-            parts = list(holder.values() if isinstance(holder, dict) else holder)
+            parts = list(dict.values(holder) if isinstance(holder, dict) else holder)
             found.append(len(parts))
         else:
-            parts = list(getattr(holder, "__dict__", {}).values())
+            parts = [v for k, v in getattr(holder, "__dict__", {}).items() if k not in _OF_LAST_BAR]
         for it in parts:
             if isinstance(it, str | float | int | np.ndarray | np.generic):
                 found.append(it)
@@ -78,19 +82,23 @@ _CONTENTS: dict[str, Contents] = {
             *("_struct.Struct", "_thread.RLock", "_thread.lock", "socket.socket"),
             *("threading.Barrier", "threading.Condition", "threading.Thread"),
             *("asyncio.events.AbstractEventLoop", "asyncio.runners.Runner"),
+            *(f"asyncio.locks.{it}" for it in ("Barrier", "Condition", "Lock")),
             *("concurrent.futures.thread.ThreadPoolExecutor", "multiprocessing.pool.ThreadPool"),
             *(f"multiprocessing.synchronize.{it}" for it in ("Barrier", "Condition", "SemLock")),
             *("logging.Formatter", "logging.Handler", "logging.Logger"),
+            *("logging.handlers.MemoryHandler", "logging.handlers.QueueListener"),
             *("distributed.client.Client", "distributed.deploy.cluster.Cluster"),
             *("distributed.lock.Lock", "distributed.semaphore.Semaphore"),
             *(f"mpi4py.MPI.{it}" for it in ("Comm", "Datatype", "Errhandler", "Group", "Info")),
             *(f"mpi4py.MPI.{it}" for it in ("Message", "Op", "Request", "Session", "Status")),
+            *(f"mpi4py.MPI.{it}Type" for it in ("Bottom", "BufferAutomatic", "InPlace")),
+            "mpi4py.MPI.Pickle",
             *("numba.core.ccallback.CFunc", "numba.core.dispatcher.Dispatcher"),
             "numba.core.types.abstract.Type",
             *("matplotlib.colors.Colormap", "matplotlib.font_manager.FontProperties"),
             "matplotlib.ticker.TickHelper",
             *("rich.console.Console", "rich.live.Live", "rich.progress.Progress"),
-            "rich.status.Status",
+            *("rich.logging.RichHandler", "rich.status.Status"),
         ],
         _nothing,
     ),
@@ -101,6 +109,8 @@ _CONTENTS: dict[str, Contents] = {
         ],
         _unseen,
     ),
+    "asyncio.locks.Event": lambda it: it.is_set(),
+    "asyncio.locks.Semaphore": lambda it: it._value,
     "threading.Event": lambda it: it.is_set(),
     "threading.Semaphore": lambda it: it._value,
     "multiprocessing.synchronize.Event": lambda it: it.is_set(),
@@ -115,6 +125,11 @@ _CONTENTS: dict[str, Contents] = {
     "tqdm.std.tqdm": lambda it: getattr(it, "iterable", None),
 }
 """By a class's name. It goes for the subclasses in the same library too, but for iterators."""
+
+_FUTURES = (
+    *("_asyncio.Future", "asyncio.futures.Future", "concurrent.futures._base.Future"),
+    *("distributed.client.Future", "multiprocessing.pool.ApplyResult"),
+)
 
 _OF_LIBRARIES: dict[str, Contents] = {
     **dict.fromkeys(
@@ -153,6 +168,11 @@ def _contents_of(kind: type) -> Contents | None:
         if _name(base) in _CONTENTS and is_within(base.__module__, library):
             return _CONTENTS[_name(base)]
     return next((v for k, v in _OF_LIBRARIES.items() if is_within(kind.__module__, k)), None)
+
+
+def is_future(value: Any) -> bool:
+    """Whether it stands for one result, which may come at any time."""
+    return not _names(type(value)).isdisjoint(_FUTURES)
 
 
 def holds_nothing(value: Any) -> bool:
