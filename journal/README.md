@@ -261,6 +261,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 | Bug | What happened |
 |---|---|
+| [BRK1](bug-BRK1-a-hung-archive-stalled-other-users.md) | While S3 hung, three users' reads stalled the other users of their node |
 | [LIM5](bug-LIM5-remembered-answers-killed-the-voters.md) | On 200 small nodes, remembered answers got every voter killed, at every start |
 | [LIM10](bug-LIM10-once-fragmented-arrays-leaked.md) | Every array that was once fragmented kept memory on each voter |
 | [MEM2](bug-MEM2-many-users-commands-killed-the-leader.md) | Sixteen users' large commands got the leader killed |

@@ -35,7 +35,7 @@ Load = Callable[[StandIns, Kept], Callable[[int], None]]
 
 def heap(stand_ins: StandIns, name: str = "heap_bytes", node: int = NODE) -> int:
     time.sleep(0.3)  # The governor publishes it ten times a second at least.
-    return stand_ins.counters(name)[node]
+    return stand_ins.status()["nodes"][node][name]
 
 
 def fragmented(pool: saltpan.Pool, name: str) -> saltpan.Array:
@@ -195,7 +195,7 @@ def test_many_nodes_that_read_one_chunk_take_little_of_its_home(archived, public
         return np.array_equal(arrays[number % nodes][index], values[index])
 
     assert all(at_once(32 * nodes, read))
-    assert max(stand_ins.counters("heap_peak_bytes")) < 96 * MIB
+    assert 0 < max(stand_ins.counters("heap_peak_bytes")) < 96 * MIB
     assert stand_ins.total("heap_waits") == 0
 
 

@@ -203,7 +203,8 @@ impl Node {
             staging: ByteSemaphore::new(3 * config.transfer_bytes()),
             fetching: ByteSemaphore::new(3 * config.transfer_bytes()),
             rebuilding: Semaphore::new(REBUILDS_AT_ONCE),
-            assembling: PooledShares::new(2 * config.transfer_bytes(), 4 * config.transfer_bytes()),
+            assembling: PooledShares::new(2 * config.transfer_bytes(), 4 * config.transfer_bytes())
+                .for_work_that_may_hang(),
             recording: PooledShares::new(config.memory_bytes / 16, config.memory_bytes / 8),
             thread_streams: ByteSemaphore::new(config.thread_streams()),
             serving: ByteSemaphore::new(config.transfer_bytes()),

@@ -63,9 +63,11 @@ impl Admission {
             threads,
             held_bytes: Arc::default(),
             shares: Mutex::default(),
-            lookups: PooledShares::new(lookups, 8 * lookups).into(),
+            lookups: PooledShares::new(lookups, 8 * lookups).for_work_that_may_hang().into(),
             statuses: PooledShares::new(2, 16).into(),
-            loads: PooledShares::new(loads.clamp(32, 1024), 3 * loads.clamp(20, 1024)).into(),
+            loads: PooledShares::new(loads.clamp(32, 1024), 3 * loads.clamp(20, 1024))
+                .for_work_that_may_hang()
+                .into(),
             plans: PooledShares::new(plan_bytes, 2 * plan_bytes).into(),
         }
     }

@@ -1,9 +1,13 @@
 //! A share for each user, and a total over all of them. Whatever stands for memory needs both: the
 //! share keeps one user's flood from the others, and the total keeps many users from the node's limit.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::{Permit, Shares};
 
@@ -11,6 +15,8 @@ use crate::{Permit, Shares};
 const RESERVE_DIVISOR: u64 = 4;
 /// A key may use the reserve while it holds at most one part in this many of that.
 const KEYS_IN_RESERVE: u64 = 8;
+/// A reserve that has served nobody for this long is held by work that hangs.
+const STALLED_AFTER: Duration = Duration::from_millis(100);
 
 /// [`Shares`] whose sum is bounded. A part of the total is kept for the keys that hold little, so a
 /// small request does not queue behind floods.
@@ -21,12 +27,17 @@ pub struct PooledShares<K> {
     each: u32,
     little: u64,
     total: u64,
+    /// See [`Self::for_work_that_may_hang`].
+    assured: Option<Shares<K>>,
+    /// How many requests have got through the queue for the reserve.
+    served_by_reserve: AtomicU64,
 }
 
 /// Part of a key's share and of the total, until it is dropped.
 pub struct PooledPermit {
     _own: Permit,
-    _pooled: Permit,
+    _assured: Option<Permit>,
+    _pooled: Option<Permit>,
 }
 
 impl<K: Copy + Ord> PooledShares<K> {
@@ -41,7 +52,17 @@ impl<K: Copy + Ord> PooledShares<K> {
             each,
             little: reserve.div_ceil(KEYS_IN_RESERVE),
             total,
+            assured: None,
+            served_by_reserve: AtomicU64::new(0),
         }
+    }
+
+    /// For permits that are held while their work waits for a disk, a peer or an archive. A few users
+    /// whose work hangs would take the total from all the others. So every key can always have a little,
+    /// or one request of any size: from the reserve, or beyond the total once that is held by such work too.
+    #[must_use]
+    pub fn for_work_that_may_hang(self) -> Self {
+        Self { assured: Some(Shares::new(self.little)), ..self }
     }
 
     /// The most that one key may hold.
@@ -49,7 +70,7 @@ impl<K: Copy + Ord> PooledShares<K> {
         self.each.into()
     }
 
-    /// What all keys hold.
+    /// What all keys hold of the total.
     pub fn held(&self) -> u64 {
         self.total - (self.common.available_permits() + self.reserve.available_permits()) as u64
     }
@@ -59,12 +80,14 @@ impl<K: Copy + Ord> PooledShares<K> {
     pub async fn take(&self, key: K, amount: u64) -> PooledPermit {
         let own = self.by_key.take(key, amount).await.expect("they are never closed");
         let amount = own.num_permits() as u32;
-        let pooled = tokio::select! {
+        let may_use_reserve = self.assured.is_none() && self.holds_little(&own);
+        let (_assured, _pooled) = tokio::select! {
             biased;
-            it = self.common.clone().acquire_many_owned(amount) => it,
-            it = self.reserve.clone().acquire_many_owned(amount), if self.holds_little(&own) => it,
+            it = self.common.clone().acquire_many_owned(amount) => (None, it.ok()),
+            it = self.reserve.clone().acquire_many_owned(amount), if may_use_reserve => (None, it.ok()),
+            it = async { Box::pin(self.take_assured(key, amount)).await } => it,
         };
-        PooledPermit { _own: own, _pooled: pooled.expect("they are never closed") }
+        PooledPermit { _own: own, _assured, _pooled }
     }
 
     /// [`Self::take`], if it need not wait.
@@ -75,7 +98,23 @@ impl<K: Copy + Ord> PooledShares<K> {
         };
         let pooled = take(&self.common)
             .or_else(|| self.holds_little(&own).then(|| take(&self.reserve)).flatten())?;
-        Some(PooledPermit { _own: own, _pooled: pooled })
+        Some(PooledPermit { _own: own, _assured: None, _pooled: Some(pooled) })
+    }
+
+    /// The key's assured part, and as much of the reserve unless that has stalled.
+    async fn take_assured(&self, key: K, amount: u32) -> (Option<Permit>, Option<Permit>) {
+        let Some(assured) = &self.assured else { return std::future::pending().await };
+        let own = assured.take(key, amount.into()).await.expect("they are never closed");
+        let mut reserved = pin!(self.reserve.clone().acquire_many_owned(own.num_permits() as u32));
+        loop {
+            let served = self.served_by_reserve.load(Relaxed);
+            if let Ok(reserved) = timeout(STALLED_AFTER, &mut reserved).await {
+                self.served_by_reserve.fetch_add(1, Relaxed);
+                return (Some(own), reserved.ok());
+            } else if served == self.served_by_reserve.load(Relaxed) {
+                return (Some(own), None);
+            }
+        }
     }
 
     fn holds_little(&self, own: &Permit) -> bool {
@@ -85,9 +124,8 @@ impl<K: Copy + Ord> PooledShares<K> {
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
     use futures::FutureExt;
+    use futures::future::join_all;
 
     use super::*;
 
@@ -111,5 +149,18 @@ mod tests {
         assert!(shares.take('d', 2).now_or_never().is_some());
         drop(floods);
         assert!(large.now_or_never().is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn however_many_users_hang_another_gets_through_and_each_takes_only_a_little_more() {
+        for users in [3, 12, 40] {
+            let shares = PooledShares::new(32, 96).for_work_that_may_hang();
+            let take = |user| timeout(Duration::from_secs(1), shares.take(user, 1));
+            let hung = join_all((0..users).flat_map(|user| [user; 32]).map(take)).await;
+            let count = hung.iter().flatten().count();
+            assert!((72..=96 + 3 * users).contains(&count), "{count} for {users} users");
+            let reads = [1, 1, 17, 1, 32, 1, 1, 1].map(|amount| shares.take(99, amount).map(drop));
+            assert!(timeout(Duration::from_secs(1), join_all(reads)).await.is_ok());
+        }
     }
 }
