@@ -280,6 +280,7 @@ impl Cluster {
             // A simulation has no date, so a hold would never end.
             rebuild_hold: Duration::ZERO,
             directory_bytes: 64 << 20,
+            is_directory_only: number >= self.scenario.storing(),
             programs_only: self.scenario.programs_only.contains(&number)
                 || (self.scenario.convert == Some(number) && self.arrays.borrow().is_some()),
             ..usual

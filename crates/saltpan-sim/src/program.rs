@@ -225,7 +225,7 @@ impl Program {
             let (script, cluster) = (Script::draw(&self.rng), self.cluster.clone());
             let part =
                 async move |node| Self { batch, ..Self::new(cluster, node) }.perform(script).await;
-            self.cluster.on_any(&self.rng, part)
+            self.cluster.on_one_of(0..self.cluster.scenario.storing(), &self.rng, part)
         };
         for _ in 0..=self.rng.index(2) {
             let round = join_all((0..=self.rng.index(3)).map(|_| run_part()));

@@ -519,6 +519,11 @@ fn publishing_a_batch_that_has_lost_a_holder_is_caught() {
 }
 
 #[test]
+fn a_vote_that_is_never_replaced_is_caught() {
+    assert_caught(Bug::UnfilledVotes, Promise::Protected);
+}
+
+#[test]
 fn a_commit_that_one_old_disk_hides_is_caught() {
     assert_caught(Bug::TrustedThirdLog, Promise::Visible);
 }

@@ -7,15 +7,26 @@ use saltpan_proto::{Outcome, Version};
 use crate::history::{History, Moment, Txn};
 use crate::{Promise, Violation};
 
+/// Whether its end call, a later question or its landing has shown this outcome.
+fn is_said(txn: &Txn, outcome: Outcome) -> bool {
+    txn.outcomes.iter().any(|it| it.1 == outcome)
+        || txn.told() == Some(outcome)
+        || (txn.landed.is_some() && outcome == Outcome::Committed)
+}
+
 pub fn check_outcomes(history: &History) -> Result<(), Violation> {
     let mut ids = BTreeSet::new();
     for txn in &history.transactions {
         if txn.writer_id().is_some_and(|id| !ids.insert(id)) {
             return Promise::Final.broken(format!("the id of {} was used before", txn.describe()));
         }
-        let mut words: Vec<_> = txn.outcomes.iter().map(|&(_, outcome)| outcome).collect();
-        words.extend(txn.told().into_iter().chain(txn.landed.as_ref().map(|_| Outcome::Committed)));
-        if words.contains(&Outcome::Committed) && words.contains(&Outcome::Refused) {
+        // A part that has been staged is refused with its batch.
+        let is_refused_with_batch = txn.told() != Some(Outcome::Refused)
+            && txn.batch.is_some_and(|it| !is_said(&history.transactions[it], Outcome::Committed));
+        if is_said(txn, Outcome::Committed)
+            && is_said(txn, Outcome::Refused)
+            && !is_refused_with_batch
+        {
             let (name, end) = (txn.describe(), &txn.commit_returned);
             return Promise::Final.broken(format!(
                 "{name} ended with {end:?}, and its outcomes were {:?}",
