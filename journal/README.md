@@ -293,6 +293,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [OPT9](bug-OPT9-renumber-as-root.md) | `renumber` as root kept every node down |
 | [K109](bug-K109-purge-after-a-vast-restore.md) | A purge after a vast restore took another array out of snapshots |
 | [K111](bug-K111-overwritten-log.md) | A copy over a voter's log went unseen until the next start |
+| [K105](bug-K105-fences-in-memory.md) | Two restarts let a clone's original back into a quorum |
 | [CL4](bug-CL4-fork-beside-threads.md) | A child that was forked beside a running thread read old bytes |
 | [CL5](bug-CL5-one-failed-view-at-a-fork.md) | After one failed write, forked workers lost every view |
 | [CL6](bug-CL6-retry-meets-its-own-lock.md) | A retry after a failed end call raised `Deadlock` |

@@ -12,3 +12,4 @@
 **Cost.** A reboot of a directory-only node copies the directory to a storage node, and back. After a rebuild, commits wait until there are four voters. A pool that is left with three nodes of five commits again only once the dead ones are drained.
 
 **Tests.** `reconfiguration::tests::opt7_*`; in the engine, `directory_only::opt3_*`, `opt7_*` and `a_drain_that_would_leave_four_voters_is_refused`. The simulation catches the planted bug `UnfilledVotes`.
+It had missed these bugs because its directory-only nodes were drawn, and then started as storage nodes.

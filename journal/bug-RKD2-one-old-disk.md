@@ -17,6 +17,7 @@ that is not blank. One is blank from a start with no record until its node has j
 | **Whenever two are, and the panel cannot vouch** | Chosen. |
 
 **Cost in unattended starts.** None with at most one empty voter. With two, a larger pool waits for half of up to fifteen non-voters. A pool of exactly five stops its users until they accept, although nothing may be lost: it cannot tell.
+That holds even if one log is ahead of the other two, since it may be an image from before a further commit.
 While a pool is rolled, the non-voters of release 0.4 vouch for nothing.
 
 **What remains.** Two old disks, with the commit's other records lost or away. That run gives every node the same disks and messages as a power cut before the commit.

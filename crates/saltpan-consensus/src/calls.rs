@@ -70,7 +70,7 @@ impl Shared {
         if let Reply::Admission(_) = response.reply {
             // A stray clone or a late message may have raised a fence against this leader.
             let (node, instance) = (response.standing.node, response.standing.process.instance);
-            self.fences.lock().retain(|&it, fence| it != node || fence.instance == instance);
+            self.view.lock().fences.retain(|&it, fence| it != node || fence.instance == instance);
         }
         if let Some(voter_set) = &response.voter_set {
             self.learn_voter_set(voter_set);

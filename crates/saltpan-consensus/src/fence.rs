@@ -4,15 +4,22 @@
 //! With no leader it must vote first. So a node that answers its recovery poll raises a fence against
 //! the voter's other processes, as an acceptor of Paxos does against earlier ballots. It drops their
 //! Raft messages, and its own tell them to start over. One that has joined or been admitted
-//! since then passes, and so does a leader that admits this node.
+//! since then passes, and so does a leader that admits this node. A fence is saved with the
+//! [watermark](crate::watermark) before the poll is answered, so it outlasts a restart.
 
+use std::collections::BTreeMap;
+
+use saltpan_proto::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
 use crate::identity::Process;
 
+/// By the node whose other processes they stop.
+pub(crate) type Fences = BTreeMap<NodeId, Fence>;
+
 /// The last recovery poll of one node that another has answered while it heard no leader.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fence {
     /// That of the process that asked.
     pub instance: u64,

@@ -7,6 +7,7 @@ use saltpan_proto::directory::{Member, Membership};
 use serde::{Deserialize, Serialize};
 
 use crate::Position;
+use crate::fence::Fences;
 use crate::lineage::{History, Lineage};
 use crate::voter_set::VoterSet;
 
@@ -39,6 +40,9 @@ pub(crate) struct PoolView {
     /// The node has started with no record, and has not joined since. So it may have forgotten commits.
     #[serde(default)]
     pub is_blank: bool,
+    /// Those that this node has raised.
+    #[serde(default)]
+    pub fences: Fences,
 }
 
 impl PoolView {

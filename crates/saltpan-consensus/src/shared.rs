@@ -1,6 +1,6 @@
 //! What the client, the service and the replica of one node have in common.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::acceptance::Acceptance;
 use crate::consent::HeldConsent;
-use crate::fence::Fence;
+use crate::fence::Fences;
 use crate::formats::Formats;
 use crate::histories::Histories;
 use crate::identity::{Claim, Process, Sender};
@@ -85,7 +85,6 @@ pub(crate) struct Shared {
     claim: Mutex<Claim>,
     /// This process has joined, or another has this node's id and this one must stop.
     pub claim_decided: Notify,
-    pub fences: Mutex<BTreeMap<NodeId, Fence>>,
     /// Locked after `view`, if both are.
     pub misplaced: Mutex<Misplaced>,
     pub leader: Mutex<Option<Leader>>,
@@ -107,6 +106,8 @@ pub(crate) struct Shared {
     pub saved_changed: Notify,
     /// The membership that it has synced.
     pub saved_membership: Mutex<Version>,
+    /// The fences that are saved with it.
+    pub saved_fences: Mutex<Fences>,
     /// Wakes leader discovery: the leader does not answer.
     pub leader_suspected: Notify,
     /// What leader discovery made of its last search.
@@ -127,7 +128,6 @@ impl Shared {
             unlogged_recovery: Mutex::default(),
             claim: Mutex::new(Claim::new(host.random())),
             claim_decided: Notify::new(),
-            fences: Mutex::default(),
             misplaced: Mutex::default(),
             served: Served::new(config.memory_bytes),
             host,
@@ -145,6 +145,7 @@ impl Shared {
             saved: Mutex::default(),
             saved_changed: Notify::new(),
             saved_membership: Mutex::default(),
+            saved_fences: Mutex::default(),
             leader_suspected: Notify::new(),
             diagnosis: Mutex::new("the directory did not answer in time; try again".into()),
         }
@@ -288,7 +289,7 @@ impl Shared {
         }
         if matches!(ruling, Ruling::Follow(_) | Ruling::Halt) {
             *self.leader.lock() = None;
-            self.fences.lock().clear();
+            self.view.lock().fences.clear();
             *self.unlogged_recovery.lock() = None;
             self.news.notify_one();
             self.history_changed.notify_one();

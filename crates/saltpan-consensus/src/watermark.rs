@@ -11,13 +11,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use saltpan_proto::{PoolId, Version, schema};
+use saltpan_proto::{NodeId, PoolId, Version, schema};
 use saltpan_runtime::{Disk, File};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Position;
+use crate::calls::POLL_TIMEOUT;
+use crate::fence::{Fence, Fences};
 use crate::pool_view::PoolView;
 use crate::shared::Shared;
 use crate::store::frame::{Kind, LogRecord};
@@ -53,6 +55,7 @@ struct Outline {
     voter_addresses: BTreeSet<String>,
     known_addresses: usize,
     is_blank: bool,
+    fences: Fences,
 }
 
 impl Outline {
@@ -63,6 +66,7 @@ impl Outline {
             voter_addresses: view.voter_addresses(),
             known_addresses: view.addresses.len(),
             is_blank: view.is_blank,
+            fences: view.fences.clone(),
         }
     }
 }
@@ -147,11 +151,12 @@ fn parse(file: &Bytes, pool: PoolId) -> Result<Option<(PoolView, u64)>, StoreErr
 /// Saves what the node learns, for as long as it runs.
 pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generation: u64) {
     let summary = |known: &PoolView| {
-        (known.committed, known.voter_set.since, known.membership.changed, known.is_blank)
+        let PoolView { committed, voter_set, membership, is_blank, fences, .. } = known;
+        (*committed, voter_set.since, membership.changed, *is_blank, fences.clone())
     };
     let nothing =
         summary(&PoolView { is_blank: shared.view.lock().is_blank, ..PoolView::default() });
-    let (pool, mut saved) = (shared.config.pool, nothing);
+    let (pool, mut saved) = (shared.config.pool, nothing.clone());
     // Made now, while there is room for them. Without it, saving is only less sure.
     let _ = make_files(&*disk).await;
     let mut files: [Option<SavedView>; 2] = [None, None];
@@ -162,7 +167,7 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
                 && let Ok(Some(tampering)) = view.file.tampering().await
             {
                 tracing::warn!("the record of the newest commit was {tampering}; writing it anew");
-                (saved, *file) = (nothing, None);
+                (saved, *file) = (nothing.clone(), None);
                 *shared.saved.lock() = saved.0;
                 *shared.saved_membership.lock() = saved.2;
             }
@@ -187,8 +192,9 @@ pub(crate) async fn keep(shared: Arc<Shared>, disk: Arc<dyn Disk>, mut generatio
         match write.await {
             Ok(file) => {
                 (saved, generation, files[file_of(next)]) = (latest, next, Some(file));
-                *shared.saved.lock() = latest.0;
-                *shared.saved_membership.lock() = latest.2;
+                *shared.saved.lock() = saved.0;
+                *shared.saved_membership.lock() = saved.2;
+                shared.saved_fences.lock().clone_from(&saved.4);
                 shared.saved_changed.notify_waiters();
             }
             Err(error) => tracing::debug!(%error, "cannot save the newest commit seen"),
@@ -205,6 +211,12 @@ pub(crate) async fn flush(shared: &Shared, committed: Position) -> Reply {
 /// Likewise for a membership, which the node may have yet to learn.
 pub(crate) async fn flush_membership(shared: &Shared, changed: Version) -> Reply {
     flush_until(shared, || *shared.saved_membership.lock() >= changed).await
+}
+
+/// Likewise for a fence. A node whose flash has failed must still answer polls, so this gives up in time for that.
+pub(crate) async fn flush_fence(shared: &Shared, node: NodeId, fence: Fence) {
+    let is_saved = || shared.saved_fences.lock().get(&node) == Some(&fence);
+    let _ = timeout(POLL_TIMEOUT * 3 / 4, flush_until(shared, is_saved)).await;
 }
 
 async fn flush_until(shared: &Shared, is_saved: impl Fn() -> bool) -> Reply {

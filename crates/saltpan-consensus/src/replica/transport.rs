@@ -184,6 +184,7 @@ impl Transport {
         messages: Vec<Bytes>,
     ) -> Option<Outgoing> {
         let address = cx.shared.address_of(to)?;
+        let fence = cx.shared.view.lock().fences.get(&to).copied();
         let envelope = Envelope {
             epoch: raft.min_last.epoch(),
             from: cx.shared.sender(),
@@ -194,7 +195,7 @@ impl Transport {
             recorded: raft.recorded,
             messages,
             min_last: raft.min_last,
-            fence: cx.shared.fences.lock().get(&to).copied(),
+            fence,
             unlogged_recovery: *cx.shared.unlogged_recovery.lock(),
         };
         Some(Outgoing { address, request: cx.shared.request(Call::Raft(envelope)) })

@@ -449,6 +449,16 @@ fn a_voter_makes_no_quorum_once_its_clone_votes() {
 /// KN10. With no leader the clone votes before it can join, and the far voters never hear of a `Join`.
 #[test]
 fn nor_does_it_if_its_clone_entered_a_start_with_no_leader() {
+    let_a_clone_enter_with_no_leader(false);
+}
+
+/// K105.
+#[test]
+fn nor_does_it_if_the_far_voters_have_restarted_since() {
+    let_a_clone_enter_with_no_leader(true);
+}
+
+fn let_a_clone_enter_with_no_leader(restarts_far_voters: bool) {
     for_seeds(0..12, async |world| {
         let mut pool = Pool::up(world, 5).await;
         let [twin, one, other] = pool.choose(3, pool.all())[..] else { panic!() };
@@ -460,6 +470,12 @@ fn nor_does_it_if_its_clone_entered_a_start_with_no_leader() {
         let wake_original = pool.start_clone(twin);
         let all_vote = || [twin, one, other].iter().all(|node| pool.voters().contains(node));
         pool.await_that(seconds(12), "the clone votes", all_vote).await;
+        for far in pool.all_but(&[twin, one, other]).into_iter().filter(|_| restarts_far_voters) {
+            pool.cut_power(&[far]);
+            pool.start(far);
+            sleep(seconds(1)).await;
+            pool.await_that(seconds(12), "it votes again", || pool.voters().contains(&far)).await;
+        }
         part_a_clone_from_its_original(&mut pool, (twin, [one, other]), wake_original).await;
     });
 }
