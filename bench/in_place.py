@@ -87,6 +87,7 @@ class Pool:
         self.command = ["saltpan", "--pool", str(folder)]
         size = ["--flash", flash] if flash else []
         self.run("up", "--nodes", NODES, "--archive", f"files=file://{files}", *size)
+        (files / f".saltpan-{saltpan.connect(folder).id}").mkdir(0o700, exist_ok=True)
         self.pids = [node["pid"] for node in self.status()["nodes"]]
         self.ranks: list[subprocess.Popen[str]] = []
         self.lost_cpu_s = 0.0

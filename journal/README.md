@@ -850,7 +850,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [AVT6](bug-AVT6-no-note-of-a-kept-store.md) | For a day after a rebuild, nothing named the store that it lacked |
 | [AVT7](bug-AVT7-strided-holes-are-slow.md) | An array with every other column written is slow to archive and to keep (open) |
 | [AVT9](bug-AVT9-advice-to-stage-a-whole-project.md) | A refused overwrite advised copying a whole project to flash |
-| [CNN2](bug-CNN2-attributes-as-bytes.md) | The pool's xarray ignored CF attributes that were bytes |
 | [K124](bug-K124-a-killed-mount-gives-wrong-values.md) | Once both processes of a background mount were killed, its readers got wrong values |
 | [K122](bug-K122-damage-that-keeps-the-fingerprint.md) | A file in place that was damaged under its fingerprint gave wrong values |
 | [K126](bug-K126-one-variable-by-several-routes.md) | Xarray decoded one variable differently by route |
@@ -925,7 +924,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL20](bug-CL20-bare-drops.md) | Without userfaultfd, a bare drop left a spill's old bytes |
 | [CL77](bug-CL77-contiguous-types-in-any-memory.md) | MPICH 4.0 sent contiguous types short from ordinary memory |
 | [CL85](bug-CL85-guards.md) | A guard left a spill's old bytes (fixed but for `io_uring`) |
-| [CNN2](bug-CNN2-a-late-wait.md) | `MPI_Wait` after a failed transaction gave SIGSEGV |
+| [CNX2](bug-CNX2-a-late-wait.md) | `MPI_Wait` after a failed transaction gave SIGSEGV |
 | [CNX3](bug-CNX3-small-copies.md) | Many small pending messages got their rank killed |
 | [CNX4](bug-CNX4-reads-under-another-library.md) | Under another I/O library, a read into a view fell short |
 | [CNX9](bug-CNX9-sections-of-read-views.md) | Sending a section of a read view gave a bare SIGSEGV |

@@ -1,4 +1,4 @@
-# CNN2: `MPI_Wait` after a failed transaction gave SIGSEGV
+# CNX2: `MPI_Wait` after a failed transaction gave SIGSEGV
 
 **Found by** an independent tester (a model).
 

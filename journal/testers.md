@@ -95,7 +95,7 @@ Three of the newcomer's finds are open, and are only words: `status` says "give 
 
 No tester has tried the fixes of DAT21 to DAT34, RUN20 to RUN23, RUN28, RUN32, RUN34, or of the RGT, FMT and UND finds.
 
-No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNN2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
+No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 to MNT6, ADM4, TOL7, TOL17, REC25, REC29, USR12, CNX2, CNX3, CNX14, LED6, JOB7, JOB9 and REV4.
 Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.
 Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JOB50, RBK7, LOG3, LDR4, RST5 or REC32.
 

@@ -73,12 +73,6 @@ _DURATION = re.compile(
 _WORD = re.compile(r"([^\s:]+)(:?)")
 
 
-def with_text(attrs: Attrs) -> dict[Any, Any]:
-    """The same attributes, with `str` for each of the conventions' that is text in another form."""
-    keys = attrs.keys() & {*CODING, *MEANING, *NAMING_VARIABLES} - {*MARKS, *LIMITS, "flag_values"}
-    return {**attrs} | {key: it for key in keys if isinstance(it := _as_text(attrs[key]), str)}
-
-
 def named(attrs: Attrs, keys: Iterable[str] = NAMING_LABELS) -> list[str]:
     """The variables that these attributes name, each as it is written: a name, or a path."""
     return [

@@ -288,7 +288,7 @@ def from_nodes(name: str, arrays: Iterable[Array], groups: Iterable[_native.Grou
 
 def _variable(path: str, array: Array, info: _native.ArrayInfo) -> Variable:
     array._check_length_is_saved()
-    attrs = _cf.with_text(_encoding.decode_attrs(info.attrs))
+    attrs = _cf.as_netcdf_gives(_encoding.decode_attrs(info.attrs))
     if "_FillValue" in attrs and array.dtype.kind in "iuf":
         # As in a netCDF file. The double 1e20 equals no float32, and would mask nothing.
         with contextlib.suppress(TypeError, ValueError):

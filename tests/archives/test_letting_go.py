@@ -13,6 +13,7 @@ import xarray as xr
 
 import saltpan
 from archives.sources import field, run_of, write
+from saltpan._staging import Stage
 from saltpan.transfer import archive, export_dataset, import_dataset, import_files, stage
 from saltpan.transfer.in_place import staging
 from standins import StandIns, wait_until
@@ -109,6 +110,19 @@ def test_k110_what_needs_no_file_or_was_left_on_purpose_is_not_in_the_way(stand_
     with pool.snapshot("d"):
         archive(pool, "d", to="files")
     pool.create_snapshot("on-the-store", "d")
+    stage(pool, "d", keep=True)
+    assert pool.open("d/temp").external_bytes == 0
+
+
+def test_k110_an_import_that_was_given_up_is_not_in_the_way(pool, folder, monkeypatch):
+    import_files(pool, [path := write(run_of(6), folder / "a.nc")], "d", in_place=True)
+
+    def interrupt(*_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(Stage, "publish_new", interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        import_files(pool, [path], "again", in_place=True)
     stage(pool, "d", keep=True)
     assert pool.open("d/temp").external_bytes == 0
 

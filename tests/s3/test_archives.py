@@ -7,6 +7,7 @@ import ssl
 import subprocess
 from functools import partial
 
+import h5py
 import numpy as np
 import pytest
 import zarr
@@ -84,6 +85,19 @@ def test_damage_before_the_first_read_gives_no_wrong_value(pool, s3, prefix, tmp
     s3.answer = rotten
     with contextlib.suppress(saltpan.RangeLost):
         np.testing.assert_array_equal(pool.open("d/temp")[...], field())
+
+
+def test_rep3_an_hdf5_file_with_one_scale_is_read_from_s3(pool, s3, prefix, tmp_path):
+    with h5py.File(path := tmp_path / "a.h5", "w") as file:
+        file.create_dataset("time", data=np.arange(4)).make_scale()
+        values = np.random.default_rng(0).random((4, 100_000))
+        file.create_dataset("temp", data=values, chunks=(1, 50_000)).dims[0].attach_scale(
+            file["time"]
+        )
+    import_files(pool, [url := s3.put(path, f"{prefix}/a.h5")], "copied")
+    in_place(pool, [url], "d")
+    np.testing.assert_array_equal(pool.open("copied/temp")[...], values)
+    assert_in_place(pool.open("d/temp"), values)
 
 
 def test_rep4_an_object_with_an_empty_etag_is_copied(pool, s3, prefix, tmp_path):

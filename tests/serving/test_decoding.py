@@ -154,7 +154,7 @@ def test_cnn2_attributes_as_h5py_gives_them_decode_as_from_a_file(stand_ins, poo
     add(pool, "sst", np.array([-56, 2], "i1"), packing | {"_FillValue": np.array([2], "i1")})
     add(pool, "when", np.array([0, 1], "i4"), {"units": np.bytes_(b"days since 2000-01-01")})
     own = xr.open_dataset("d", engine="saltpan", pool=pool).load()
-    np.testing.assert_array_equal(own["sst"], np.array([100, np.nan]), strict=True)
+    np.testing.assert_array_equal(own["sst"], np.array([100, np.nan], "f4"), strict=True)
     assert own["when"][1] == np.datetime64("2000-01-02")
     with served(stand_ins, "d") as server:
         assert_decoded_alike(xr.open_zarr(server.url, zarr_format=2, chunks=None), own)

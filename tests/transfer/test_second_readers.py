@@ -119,6 +119,30 @@ def test_rep3_scales_may_be_missing_or_in_another_group(pool, folder, scales):
     assert pool.open("copied/state/temp").dims[0] == "time"
 
 
+def test_an_irregular_file_keeps_its_types_and_attributes(pool, folder):
+    expected = {
+        "wet": np.array([True, False]),
+        "wave": np.array([1j, 2], "c8"),
+        "cells": np.array([(1, 2.5)], [("id", "i4"), ("area", "f8")]),
+        "label": np.array([b"ab", b"c"]),
+        "kind": np.array([0, 1], h5py.enum_dtype({"sea": 0, "land": 1}, "u1")),
+        "count": np.int64(7),
+        "none": np.zeros((0, 3)),
+    }
+    with h5py.File(path := folder / "a.h5", "w") as file:
+        file.update(expected | {"time": counting(3)})
+        scaled(file, "temp", counting(3, 5), "time", maxshape=(None, 5))
+        file["word"] = "one"
+        file.attrs.update(title=np.bytes_(b"run"), names=["a", "b"], blank=h5py.Empty("S1"))
+    assert_imported(pool, path, expected | {"word": "one"})
+    assert dict(pool.open_group("copied").attrs) == {
+        "title": "run",
+        "names": ["a", "b"],
+        "blank": "",
+    }
+    export_dataset(pool, "copied", folder / "out.nc")
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_random_hdf5_files_read_as_h5py_reads_them(pool, folder, seed):
     draw, groups = np.random.default_rng(seed), ["", "a/", "a/b/", "c/"]

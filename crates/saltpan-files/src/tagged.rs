@@ -35,16 +35,6 @@ impl<'a> Tagged<'a> {
         let bytes = shape.iter().try_fold(item_bytes, |bytes, &it| bytes.checked_mul(it))?;
         (bytes == data.len() as u64).then_some(Self::Array { dtype, shape, data })
     }
-
-    /// The type and the bytes of one of NumPy's scalars. None for an array, even one with no axes.
-    pub(crate) fn scalar(value: &'a Value) -> Option<(Dtype<'a>, Vec<u8>)> {
-        match Self::of(value).filter(|_| value[TAG][0] == "scalar")? {
-            Self::Array { dtype, data, .. } if data.len() as u64 == dtype.bytes => {
-                Some((dtype, data))
-            }
-            _ => None,
-        }
-    }
 }
 
 /// A number as JSON, or if it is not finite as Python's `json`, `strtod` and Fortran read it.

@@ -167,7 +167,7 @@ def _raw_variable(variable: _dataset.Variable, dims: tuple[str, ...]) -> xr.Vari
     chunks = [part.stop for part in first] + list(variable.shape[len(first) :])
     encoding = {"preferred_chunks": {d: n for d, n in zip(dims, chunks, strict=True) if n}}
     data = Bounded(LazyArray(variable.data))
-    raw = xr.Variable(dims, data, _cf.as_netcdf_gives(variable.attrs), encoding)
+    raw = xr.Variable(dims, data, variable.attrs, encoding)
     if variable.dtype.kind == "b":
         raw.attrs.pop("_FillValue", None)  # Zarr format 2 has False, which is not a missing value.
     if "_Unsigned" in raw.attrs and not variable.dtype.isnative:
@@ -227,16 +227,14 @@ def _decode(
 def _widen_packing(raw: xr.Variable) -> dict[str, Any]:
     """Where xarray would overflow or round in the type of a scale, give it a plain number.
 
-    That is so for an integer scale, and for times in 32-bit integers. With an array of one, as
-    h5py gives, it would unpack to objects. Returns what it replaced.
+    That is so for an integer scale, and for times in 32-bit integers. Returns what it replaced.
     """
     packing = {key: raw.attrs[key] for key in _cf.PACKING if key in raw.attrs}
     kinds = {np.asarray(it).dtype.kind if np.size(it) == 1 else "" for it in packing.values()}
     is_time = " since " in str(raw.attrs.get("units")) and raw.dtype.str[1:] in ("i4", "u4")
     overflows = raw.dtype.kind in "iu" and kinds <= {*"iu"}
     rounds = is_time and len(packing) == 2 and kinds == {"f"}
-    is_array = any(map(np.ndim, packing.values())) and kinds <= {*"iuf"}
-    if not (overflows or rounds or is_array):
+    if not (overflows or rounds):
         return {}
     raw.attrs = raw.attrs | {key: np.asarray(it).item() for key, it in packing.items()}
     return packing

@@ -59,7 +59,9 @@ impl Directory {
     }
 
     fn maps_now(&self, record: &Record, array: &Array) -> bool {
+        // An import that was given up stays hidden for a day, and looks at its files anew if it resumes.
         self.arrays.existing(array.id).is_ok()
+            && !self.arrays.tree.is_hidden(array.id)
             && array.external_bytes() > 0
             && record.live_bytes_of(array.id) > 0
     }

@@ -83,5 +83,10 @@ impl Marks {
 /// Whether `_Unsigned` has xarray read these integers with the other sign.
 pub(super) fn swaps_sign(attrs: &Stored<'_>, dtype: Dtype<'_>) -> bool {
     let said = json::value(attrs, UNSIGNED).map_or(Vec::new(), |it| Element::all_in(&it));
-    matches!(&said[..], [Element::Text(it)] if matches!((dtype.kind, &**it), ('i', "true") | ('u', "false")))
+    let said = match &said[..] {
+        [Element::Text(it)] => it.as_bytes(),
+        [Element::Bytes(it)] => it,
+        _ => return false,
+    };
+    matches!((dtype.kind, said), ('i', b"true") | ('u', b"false"))
 }

@@ -126,10 +126,12 @@ impl Unpacker {
     }
 }
 
-/// A NumPy scalar that is a float, and its size. xarray takes an array of one for a Python number.
+/// A NumPy float, or an array of one, and its size.
 fn float(value: Value) -> Option<(f32, u64)> {
-    match Tagged::scalar(&value)? {
-        (dtype @ Dtype { kind: 'f', bytes: 2 | 4, .. }, data) => {
+    match Tagged::of(&value)? {
+        Tagged::Array { dtype: dtype @ Dtype { kind: 'f', bytes: 2 | 4, .. }, data, .. }
+            if data.len() as u64 == dtype.bytes =>
+        {
             Some((dtype.float(&data) as f32, dtype.bytes))
         }
         _ => None,
