@@ -50,6 +50,13 @@ The rules: a share has a total (`PooledShares`, and the slots'); only a cache ke
 
 The budgets are still upper bounds that reserve nothing, and are made where they are used. Their sum is over the node's memory, and only the gate and the tests of `limits/test_memory_slopes.py` say that they are not all full at once.
 
+**BRK2 is open.** An independent tester (a model) got a node killed below the gate: 36 idle users kept 145 MiB of slots, and four others' gathers took 107 MiB of heap. The gate counts at most 3/8 of the memory as mapped, since the
+governor has the rest give way, but a user's last four slots never do. No fix has been tried. Counting those slots in full would put the first level at 48 MiB for the forty users of LIM6, whose node takes over 60, and would refuse an ordinary load.
+So the heap of gathers must shrink first (one user's take about 60 MiB), or idle programs must give back their last slots.
+
+**MEM4 is open.** At ten times their size, the six slope tests of kept things pass. That of tiny chunks, with 960,000 of them on 64 MiB, was refused by the gate, in its one run. The node lived. The likely cause, from reading, is that each load keeps its table of chunks and
+lists a window for every chunk. The tests of simultaneous calls and of a point's series were not run at that size.
+
 ## Cost
 
 Each allocation adds to a thread-local, and each poll of a call reads two shared words. It has not been timed.

@@ -162,7 +162,17 @@ def archived(start_pool, public_dir: Path) -> Callable[..., StandIns]:
 
 def test_tiny_chunks_in_place_take_a_bounded_part_of_the_heap(archived, public_dir: Path) -> None:
     """TIR2."""
-    stand_ins, size, heaps = archived(1, memory="64MiB"), 24_000 * SCALE, []
+    check_tiny_chunks(archived(1, memory="64MiB"), public_dir, 24_000 * SCALE)
+
+
+@pytest.mark.open_bug("MEM4", raises=saltpan.Unavailable, shows="rarely")
+def test_so_do_a_million_of_them_in_one_read(archived, public_dir: Path) -> None:
+    (stand_ins := archived(1, memory="64MiB")).may_run_out_of_memory = True
+    check_tiny_chunks(stand_ins, public_dir, 240_000)
+
+
+def check_tiny_chunks(stand_ins: StandIns, public_dir: Path, size: int) -> None:
+    heaps = []
     values = np.arange(4 * size * 8, dtype="f4").reshape(-1, 8)
     with netCDF4.Dataset(public_dir / "a.nc", "w", format="NETCDF3_64BIT_OFFSET") as file:
         file.createDimension("time", None)
@@ -181,8 +191,8 @@ def test_tiny_chunks_in_place_take_a_bounded_part_of_the_heap(archived, public_d
 
 def test_many_nodes_that_read_one_chunk_take_little_of_its_home(archived, public_dir: Path) -> None:
     """MEM1."""
-    stand_ins = archived(nodes := 9)
-    values = noise(0, 8 * MIB).reshape(8, MIB)
+    stand_ins = archived(nodes := 24)
+    values = np.random.default_rng(0).random(8 * MIB, "f4").view("u1").reshape(32, MIB)
     group = zarr.open_group(public_dir / "a.zarr", mode="w")
     options = {"chunks": values.shape, "dimension_names": ("y", "x")}
     group.create_array("t", shape=values.shape, dtype="u1", **options)[:] = values
@@ -190,12 +200,11 @@ def test_many_nodes_that_read_one_chunk_take_little_of_its_home(archived, public
     arrays = [stand_ins.connect(node).open("d/t") for node in range(nodes)]
 
     def read(number: int) -> bool:
-        # No two are the same bytes, or their node would fetch those once.
-        index = np.s_[number % 8, number // nodes :]
+        index = number // nodes
         return np.array_equal(arrays[number % nodes][index], values[index])
 
     assert all(at_once(32 * nodes, read))
-    assert 0 < max(stand_ins.counters("heap_peak_bytes")) < 96 * MIB
+    assert 0 < max(stand_ins.counters("heap_peak_bytes")) < 128 * MIB
     assert stand_ins.total("heap_waits") == 0
 
 
@@ -249,6 +258,38 @@ def test_many_users_who_read_a_fragmented_array_share_one_total(start_pool) -> N
         assert all(at_once(160, lambda it: arrays[it % 40][:].tobytes() == values.tobytes()))
     assert heap(stand_ins, "heap_peak_bytes") < 112 * MIB
     assert stand_ins.total("heap_waits") == 0
+
+
+@pytest.mark.open_bug("BRK2", raises=AssertionError, shows="often")
+def test_idle_views_of_many_users_and_reads_of_points_fit_together(start_pool) -> None:
+    stand_ins, shape = start_pool(5, "--flash", "300MiB"), (64, 256, 1024)
+    stand_ins.may_run_out_of_memory = True
+    values = noise(0, 64 * MIB).view("i4").reshape(shape)
+    stand_ins.connect().create("a", shape, "i4")[:] = values
+    status, peak_bytes = Path(f"/proc/{stand_ins.counters('pid')[NODE]}/status"), 0
+
+    def sample(seed: int) -> bool:
+        at = tuple(np.random.default_rng([seed, it]).integers(0, it, 5000) for it in shape)
+        with contextlib.suppress(saltpan.Error):
+            return np.array_equal(arrays[36 + seed % 4].vindex[at], values[at])
+        return False
+
+    with users(stand_ins, 40) as pools, Kept() as kept, ThreadPoolExecutor(32) as threads:
+        arrays = [it.open("a") for it in pools]
+        for array in arrays[:36]:
+            view = kept.enter_context(array.read(sweeps=30))
+            assert view.sum() == view.sum()
+        reads = [threads.submit(sample, seed) for seed in range(32)]
+        while not all(it.done() for it in reads):
+            with contextlib.suppress(OSError):
+                lines = map(str.split, status.read_text().splitlines())
+                own = (int(it[1]) << 10 for it in lines if it[0] in ("RssAnon:", "RssShmem:"))
+                peak_bytes = max(peak_bytes, sum(own))
+            time.sleep(0.01)
+        with contextlib.suppress(saltpan.Error):
+            kept.close()
+    assert peak_bytes < 240 * MIB
+    assert all(it.result() for it in reads)
 
 
 @pytest.mark.slow
