@@ -30,3 +30,8 @@ An ended batch counts towards its user's 256 until the next collection. So besid
 
 `tests/jobs/differential.py` draws calls for the ranks, a worker in C and an outsider, and checks each against a model. Running the same seed with `save_every=1` checks the model, and may raise nothing.
 Comparing two real runs was the first plan, but a call that is rightly refused makes them differ from there on.
+
+At 69f5570e, all of 90 seeds failed, most of them on a stale read, and three on the place of an append. With the calls narrowed to those of one bug, K113, SIB1, SIB2 and STP10 each failed 6 seeds of 6.
+SIB2 showed only once the outsider read each array right after its rename. STP1 is a stale read too, and was not told apart from K113.
+
+Its arrays are too small for the limits of the directory. Separate probes found three more siblings: strides over tiles of the same save, a batch of the job's own that outlives its step, and an append after a range beyond the end.

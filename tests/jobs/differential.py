@@ -54,6 +54,8 @@ def outsiders_call(pool: saltpan.Pool, verb: str, name: str, *rest: Any) -> Any:
     """Runs in the test's process, which is none of the job's."""
     if verb == "load":
         return pickle.loads(rest[0])[...]
+    if verb == "get":
+        return pool.open(name)[...]
     if verb == "create":
         return pool.create(name, rest[0], "i8").name
     array = pool.open(name)
@@ -89,6 +91,8 @@ class Loop:
         for name in NAMES[:3]:
             self.create(name)
         for step in self.team.steps(STEPS, save_every=self.every):
+            if self.step and self.step.saves:
+                self.note_save()
             self.step = step
             for model in self.models.values():
                 model.begun = model.committed.copy()
@@ -96,12 +100,16 @@ class Loop:
             measured = set(filter(None, self.draw(self.rng.integers(1, 6), PARTS)))
             self.draw(self.rng.integers(3), LAST)
             self.end_step(measured)
-        if self.error:
-            raise self.error
+        self.note_save()
         self.draw(2 * len(self.kept), [Loop.use_kept])
         for name, model in self.models.items():
             same(self.open(name)[...], model.committed)
         self.team.barrier()
+
+    def note_save(self) -> None:
+        if self.error:
+            raise self.error
+        self.may_be_refused = False
 
     def draw(self, count: int, calls: list[Callable[..., Any]]) -> list[Any]:
         return [self.pick(calls)(self, self.pick([*self.models])) for _ in range(count)]
@@ -262,8 +270,8 @@ class Loop:
 
     def log(self, name: str) -> None:
         """Now and then so much that the next step saves early."""
-        if self.rng.random() < 0.3:
-            self.step.log("x" * 999_000)
+        if self.rng.random() < 0.6:
+            self.step.log("x" * 500_000)
 
     # The job's own calls outside a step.
 
@@ -357,7 +365,9 @@ class Loop:
         replacing = [self.prefix + new] if new in self.models else []
         names = {self.prefix + name: self.prefix + new}
         if self.change(lambda: self.pool.rename(names, replacing), name, new):
-            self.models[new] = self.models.pop(name)
+            model = self.models[new] = self.models.pop(name)
+            # That has published it.
+            self.call(lambda: same(self.job.ask("get", self.prefix + new), model.committed), False)
 
     def clone(self, name: str) -> None:
         new = next((it for it in NAMES if it not in self.models), "")
