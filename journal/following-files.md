@@ -50,3 +50,5 @@ A file that nothing else in the job has written is in no ledger, and its name pa
 
 A file counts as read in order once two saves of a loop have found it further on, none further back, and it has not reached its end. After one, reading the next
 record looks the same as reading the same record in every step. GNU Fortran's own `FTELL` sees through its buffer. C++'s buffer hides a small file's position.
+
+The first build took its baseline before Python had put a reader back. That place lies behind the end of the old buffer, so a right restart whose step read nothing was refused.

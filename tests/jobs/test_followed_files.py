@@ -341,3 +341,11 @@ def test_a_size_that_a_child_has_taken_is_an_input(stand_ins):
     Path("rows").write_text("")
     look = "subprocess.check_output(['stat', '--format=%s', 'rows'])"
     assert stopped(stand_ins, stepping(APPENDS["python"], look))()[0]
+
+
+def test_a_reader_that_is_put_back_behind_its_old_buffer_has_not_gone_back(stand_ins):
+    Path("in").write_bytes(b"".join(bytes([it]) * 10_000 for it in range(9)))
+    body = "n == 3 or Path(f'{n}').write_bytes(bytes({*f.read(5000), *f.read(5000)}))"
+    program = stepping(body, DECLARED + "f = open('in', 'rb')", steps=5, dies_in=3)
+    assert stopped(stand_ins, program)()[0] == 0
+    assert Path("4").read_bytes() == b"\3"

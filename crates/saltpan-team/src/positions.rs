@@ -90,6 +90,15 @@ impl Positions {
         }
     }
 
+    /// The loop's first step begins. What has moved since its entry was put back by the binding.
+    pub fn begin_steps(&mut self) {
+        for input in self.inputs.values_mut() {
+            if let Some((now, _)) = input.look().filter(|it| it.0.offset != input.last_offset) {
+                (input.last_offset, input.reached) = (now.offset, None);
+            }
+        }
+    }
+
     /// A step is about to commit. Fails with why it must not.
     pub fn end_step(&mut self) -> Result<(), String> {
         for (&key, input) in &mut self.inputs {

@@ -566,7 +566,10 @@ impl Steps {
             Position::Open(_) if self.is_restartable => outputs::end_step()
                 .and_then(|()| guard::note_workers_parts())
                 .and_then(|()| self.positions.end_step()),
-            Position::Entered if self.is_restartable => outputs::check_outside(),
+            Position::Entered if self.is_restartable => {
+                self.positions.begin_steps();
+                outputs::check_outside()
+            }
             _ => Ok(()),
         };
         checked.map_err(|problem| self.refuse_step(channel, &problem))
