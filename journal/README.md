@@ -20,6 +20,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 | [changes-to-copies](changes-to-copies.md) | What becomes of a change to a pickled write view, or to an attribute's value? |
 | [one-rule-for-the-mount](one-rule-for-the-mount.md) | How does no reader of a mounted file carry on after a failed read? |
 | [rights-follow-ids](rights-follow-ids.md) | Who may read a deleted array, and how does the pool know a view's holder? |
+| [lending-by-modes](lending-by-modes.md) | Which arrays may a server or an export pass on? |
 | [forced-recovery](forced-recovery.md) | What may an operator's word vouch for, when voters are lost? |
 | [last-copies](last-copies.md) | When may a file be replaced or deleted, if the pool may rest on it? |
 | [second-readers](second-readers.md) | What does an import check, where the library that reads a file is wrong? |
@@ -802,6 +803,24 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [ADT3](bug-ADT3-a-paused-rollback-cut-committed-output.md) | A paused rollback cut committed output |
 | [GRD2](bug-GRD2-a-restart-moved-private-files-into-the-open.md) | A restart moved private files into the open |
 | [GRD6](bug-GRD6-a-stranger-ended-an-mpi-job.md) | A stranger ended an MPI job at its restart |
+| [SHR2](bug-SHR2-a-deletion-uncovered-a-private-coordinate.md) | A colleague's `rm` made the server give out a private coordinate |
+| [SIB4](bug-SIB4-an-append-got-a-private-array-served.md) | An append got a private array served that a colleague had moved in |
+| [SVT4](bug-SVT4-a-rollback-got-a-private-array-served.md) | A rollback or `cp` got a private array served that a colleague had moved in (in part still open) |
+| [K130](bug-K130-serve-trusted-a-move-from-before-an-upgrade.md) | After an upgrade, `serve` gave out a private array that had been moved in before it |
+| [OTL13](bug-OTL13-a-restored-backup-got-a-private-array-served.md) | A restored backup got a private array served that a colleague had moved in |
+| [SHR4](bug-SHR4-a-purge-missed-the-owners-server.md) | An owner's purge did not reach their own server (in part still open) |
+| [SHR7](bug-SHR7-a-purge-missed-a-colleagues-pin.md) | A purge succeeded while a colleague's server read an earlier form |
+| [SIB3](bug-SIB3-a-purge-missed-a-colleagues-batch.md) | A purge succeeded while a colleague's batch read an earlier form |
+| [K130b](bug-K130b-a-purge-missed-a-gift-from-before-an-upgrade.md) | A purge did not know of a gift from before an upgrade |
+| [GRD3](bug-GRD3-an-import-published-a-private-file.md) | An import in place published a private file's values |
+| [K128](bug-K128-a-user-renamed-an-archives-stores-away.md) | A user could rename an archive's stores away |
+| [OPT6](bug-OPT6-a-batch-beside-archive-passed-a-quota.md) | A batch beside `archive` passed a Unix group's quota |
+| [GRD5](bug-GRD5-anothers-text-steered-the-terminal.md) | Another user's text steered the terminal |
+| [SHR3](bug-SHR3-a-dataset-lost-its-scheduled-snapshot.md) | A dataset that was open on a scheduled snapshot lost its version |
+| [RGT7](bug-RGT7-a-dataset-on-anothers-snapshot-was-denied.md) | A dataset on another user's snapshot was denied once its array was replaced |
+| [SHR6](bug-SHR6-a-new-leader-denied-a-holder.md) | A new leader denied a holder whose node had been the leader |
+| [SHR8](bug-SHR8-a-colleague-could-not-clone-a-growing-dataset.md) | A colleague could not clone a dataset that was being appended to |
+| [SHR5](bug-SHR5-polling-latest-stopped-the-owners-writes.md) | A reader who polled `latest` stopped the owner's writes |
 | [SCI7](bug-SCI7-prefetched-forcing-started-again.md) | A restart replayed prefetched forcing from its start |
 | [SCI5](bug-SCI5-windows-figures-and-tables-were-forgotten.md) | A restart forgot shared windows, figures and tables |
 | [SCI6](bug-SCI6-locked-arrays-were-forgotten.md) | A restart forgot locked arrays and netCDF attributes |

@@ -110,6 +110,8 @@ class Dataset:
     groups: dict[str, GroupMetadata]
     dropped: list[Variable] = field(default_factory=list)
     """The axes and attributes of those that its file has too, and that were left out."""
+    reaches_other_files: bool = False
+    """Whether its file may take values from files that it names, as HDF5 allows."""
 
     def bounded_by(self, variable: Variable) -> Variable | None:
         """The coordinate whose cells a variable gives the bounds of, if any."""

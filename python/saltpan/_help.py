@@ -145,7 +145,8 @@ restore only from a prefix that users cannot write.
 It takes each array of yours that has NAME, has it in some snapshot, or was deleted or replaced
 there, and frees that flash. It cannot reach a view that is already open, or a copy.
 
-If it fails, it has still done its part. The error names each snapshot and array that is left,
-and the purge that removes it. That one also purges whichever array of yours has that name now.
+If it fails, it has still done its part. The error names each array that is left in another
+user's snapshot or program, and the purge that removes it. That one also purges whichever array of
+yours has that name now.
 """,
 }

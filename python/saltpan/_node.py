@@ -36,7 +36,7 @@ class Pin:
         self, version: int, held: _native.Pin | None = None, missed: Missed = NOTHING_MISSED
     ) -> None:
         self.version = version
-        self.held = held
+        self.held: _native.Pin | list[_native.Pin] | None = held
         self.missed = missed
         self.place = _native.note_pin(version) if held else None
         self.nodes: dict[str, _native.ArrayInfo | _native.GroupInfo] = {}

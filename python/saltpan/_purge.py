@@ -4,8 +4,9 @@ Nothing links an array to the one that it replaced, so a purge cannot find every
 name. It therefore succeeds only if no deleted array that could be one is still open to a holder.
 """
 
+import json
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 from saltpan import _access, _native
@@ -13,17 +14,28 @@ from saltpan._advice import command
 from saltpan._client import Client
 from saltpan.errors import Error, NotFound
 
+_ANYBODY = 2**32 - 1
+"""The giver of whatever a user had when the pool began to record gifts."""
 _MOST_NAMED = 50
 _OTHERS_READ = 0o044
 
 
 class _Left(NamedTuple):
-    """A deleted array that the maker of a snapshot can still read there."""
+    """A deleted array that another user can still read."""
 
-    snapshot: str
-    holder: int
+    holder: int | None
+    """None for whoever has programs on a node that is away."""
     name: str
     owner: int
+    version: int
+    group: int | None
+    snapshot: str | None = None
+    """Otherwise a program holds it."""
+
+    def __str__(self) -> str:
+        whose = "on a node that is away" if self.holder is None else f"of uid {self.holder}"
+        where = "a program" if self.snapshot is None else f"the snapshot {self.snapshot!r}"
+        return f"{self.name!r} in {where} {whose}"
 
 
 def check_nothing_left(pool: Client, names: Sequence[str]) -> None:
@@ -39,7 +51,7 @@ def check_nothing_left(pool: Client, names: Sequence[str]) -> None:
     places, is_operator = [], _access.is_operator(pool)
     by_purger: dict[str, set[str]] = {}
     for each in left[:_MOST_NAMED]:
-        places.append(f"{each.name!r} in the snapshot {each.snapshot!r} of uid {each.holder}")
+        places.append(str(each))
         is_ours = is_operator or each.owner == os.geteuid()
         who = "run" if is_ours else f"ask uid {each.owner} or an operator to run"
         by_purger.setdefault(who, set()).add(each.name)
@@ -63,26 +75,40 @@ def _left(pool: Client, names: Sequence[str]) -> Iterator[_Left]:
     """Those of the caller and of all who gave them an array, and any with a name or its dataset."""
     connection, operators, uid = pool._connection(), _access.operators(pool), os.geteuid()
     datasets, givers = {*_datasets_of(connection, names)}, dict(connection.givers())
+    # An operator reads every version anyway, and what they hold opens it to nobody else.
+    trusted = {uid, *operators}
+    for each in (*_in_programs(connection), *_in_snapshots(connection, trusted)):
+        is_near = each.name in names or each.group in datasets
+        is_givers = each.version < max(givers.get(it, 0) for it in (each.owner, _ANYBODY))
+        is_ours = uid == each.owner or uid in operators
+        if each.holder not in trusted and (is_near or is_givers or is_ours):
+            yield each
+
+
+def _in_programs(connection: _native.Connection) -> Iterator[_Left]:
+    """Those that views, open datasets, servers, mounts and batches hold."""
+    for it in json.loads(connection.held_forms()):
+        yield _Left(it["holder"], it["name"], it["owner"], it["version"], it["group"])
+
+
+def _in_snapshots(connection: _native.Connection, trusted: Collection[int]) -> Iterator[_Left]:
     for snapshot, holder in connection.snapshot_owners():
-        # An operator reads every version anyway, and their snapshot opens this one to nobody.
-        if holder == uid or holder in operators:
+        if holder in trusted:
             continue
         try:
             listing = connection.open_snapshot(snapshot)
         except NotFound:
             continue
-        homes = {it.name for it in (*listing.groups, *listing.ancestors) if it.id in datasets}
+        homes = {it.name: it.id for it in (*listing.groups, *listing.ancestors)}
         arrays = listing.arrays
         found = connection.accesses([each.id for each in arrays], listing.version, True)
         for array, guards in zip(arrays, found, strict=True):
             # Only a deleted array's first guard differs from its second.
             if len(guards) < 2 or guards[0] == guards[1] or (owner := guards[0][0]) == holder:
                 continue
-            is_open = all(who == holder or mode & _OTHERS_READ for who, _, mode in guards[1:])
-            is_near = array.name in names or array.name.rpartition("/")[0] in homes
-            is_givers = listing.version < givers.get(owner, 0)
-            if is_open and (is_near or is_givers or uid == owner or uid in operators):
-                yield _Left(snapshot, holder, array.name, owner)
+            if all(who == holder or mode & _OTHERS_READ for who, _, mode in guards[1:]):
+                home = homes.get(array.name.rpartition("/")[0])
+                yield _Left(holder, array.name, owner, listing.version, home, snapshot)
 
 
 def _datasets_of(connection: _native.Connection, names: Sequence[str]) -> Iterator[int]:

@@ -104,6 +104,9 @@ class Stage:
         self.check_host()
         self.revision.rename({self.root: self._name}, replace=bool(blank), inherit=True)
         self._give_the_datasets_access(arrays)
+        # A server leaves out an array that is less open than its group.
+        for hidden in self._groups if self.is_private else ():
+            self.revision.set_access(self._final(hidden), mode=0o700)
         try:
             self.revision.commit()
         except Conflict as error:

@@ -22,6 +22,7 @@ from typing import Any, NoReturn
 
 import saltpan
 from saltpan import _lists, housekeeping
+from saltpan._advice import printable
 from saltpan._crew import NoLeader, is_first_task
 from saltpan._help import EPILOGS
 from saltpan._s3 import S3Path, located
@@ -514,7 +515,7 @@ class _DifferError(Exception):
 def _diff(pool: saltpan.Pool, args: argparse.Namespace) -> str:
     count = 0
     for difference in housekeeping.diff(pool, args.one, args.other):
-        print(difference, flush=True)
+        print(printable(difference), flush=True)
         count += 1
     if count:
         raise _DifferError(f"{args.one!r} and {args.other!r} differ")
@@ -567,11 +568,11 @@ def main(argv: Sequence[str] | None = None) -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     # After an error, Zarr abandons its other reads, and asyncio would report each one.
     logging.getLogger("asyncio").disabled = True
-    warnings.showwarning = lambda text, *_, **__: print("saltpan: warning:", text, file=sys.stderr)
+    warnings.showwarning = _show_warning
     # As with diff(1), a script can tell a difference from a failure to compare.
     failed = 2 if args.command == "diff" else 1
     try:
-        print(_run(args))
+        print(printable(_run(args)))
     except _DifferError as error:
         return _fail(str(error), 1)
     except KeyboardInterrupt:
@@ -589,8 +590,12 @@ def main(argv: Sequence[str] | None = None) -> int:
     return 0
 
 
+def _show_warning(message: object, *_: object, **__: object) -> None:
+    print("saltpan: warning:", *map(printable, str(message).split()), file=sys.stderr)
+
+
 def _fail(message: str, status: int) -> int:
-    print("saltpan:", *message.split(), file=sys.stderr)
+    print("saltpan:", *map(printable, message.split()), file=sys.stderr)
     return status
 
 

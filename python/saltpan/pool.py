@@ -292,7 +292,7 @@ class Pool(Client):
 
         Raises:
             Error: With the reason "incomplete", if the arrays are purged but another user's
-                snapshot still gives them a deleted array that may be an earlier form of one. It
+                snapshot or program holds a deleted array that may be an earlier form of one. It
                 names those, and the command that removes them. `leave_others` accepts them.
         """
         names = [name, *more]
@@ -411,7 +411,13 @@ class Pool(Client):
         name = name.rstrip("/")
         # Without a chooser, nothing between the listing and the pin waits for the GIL.
         chooser = None if choose is _all_arrays else partial(positions, choose)
-        listing, held = self._connection().pin_tree(name, reach == "around", chooser)
+        return self._pinned(name, *self._connection().pin_tree(name, reach == "around", chooser))
+
+    def _pin_in_directory(self, name: str) -> Snapshot:
+        """As `snapshot`, but a passing named snapshot holds the version too. That takes commits."""
+        return self._pinned(name, *self._connection().pin_in_directory(name))
+
+    def _pinned(self, name: str, listing: _native.Listing, held: _native.Pin) -> Snapshot:
         if not (listing.arrays or listing.groups):
             raise NotFound(f"there are no arrays under {name!r}; see `saltpan ls`")
         pin = Pin(listing.version, held, Missed.now(self._connection()))

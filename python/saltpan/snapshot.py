@@ -2,15 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, Self
 
 from saltpan import _html, _native
 from saltpan._client import Client
 from saltpan._node import Pin, picklable
 from saltpan.array import Array
-from saltpan.errors import NotFound
+from saltpan.errors import NoSpace, NotFound, PermissionDenied, Unavailable
 from saltpan.group import Group
 
 
@@ -80,6 +81,25 @@ class Snapshot(Mapping[str, Array]):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _hold(self, arrays: Iterable[Array]) -> None:
+        """Keep these arrays' version while they live, even if this named snapshot is deleted.
+
+        Any that cannot be kept are left to the snapshot, and reading one says what is wrong.
+        """
+
+        def pins(ids: list[int]) -> list[_native.Pin]:
+            try:
+                held = self.pool._connection().pin_arrays(ids, self.version)
+            except PermissionDenied:
+                held = None
+            if held or len(ids) < 2:
+                return [held] if held else []
+            return pins(ids[: len(ids) // 2]) + pins(ids[len(ids) // 2 :])
+
+        # A named snapshot may have more arrays than a node lets one user pin.
+        with contextlib.suppress(NoSpace, Unavailable):
+            self._pin.held = pins([each._describe().id for each in arrays])
 
     def _purged_under(self, prefix: str) -> list[str]:
         """The arrays that it had there, until their owners purged them."""

@@ -78,3 +78,38 @@ def test_every_version_that_format_9_closed_stays_closed():
             alice.purge("later/open")
         alice.purge("twice/open", leave_others=True)
         assert "twice/open" not in pool.open_snapshot("bobs")
+
+
+@pytest.mark.usefixtures("second_user")
+def test_any_array_may_have_been_a_gift_before_format_10():
+    """K130b."""
+    with old_pool("668aae01-rights") as old:
+        old.command("upgrade")
+        old.up()
+        old.connect().create_group("hers", mode=0o777)
+        mallory = _connect_as(old, MALLORY)
+        mallory.create("hers/level", 3)
+        with pytest.raises(saltpan.Error, match=r"may be earlier forms: .* in the snapshot"):
+            mallory.purge("hers/level")
+
+
+@pytest.mark.usefixtures("second_user")
+def test_a_purge_asks_for_programs_and_archive_for_batches_only_once_finalized():
+    """Release 0.4 knows neither the query nor the refusal."""
+    with old_pool("0.4-killed") as old:
+        old.up("--archive", f"cold=file://{old.dir}/cold")
+        old.command("quota", "--group", PROJECT, "1GiB")
+        pool, mallory, refusals = old.connect(), _connect_as(old, MALLORY), []
+        for name in "before", "after":
+            pool.create_group(name, mode=0o755)
+            pool.create(f"{name}/old", 3, mode=0o644)[:] = 7
+            (array := pool.create(f"{name}/new", 3))[:] = 7
+            with mallory.snapshot(f"{name}/old"), pool.batch() as batch:
+                with pool.transaction(array.write(), batch=batch.id) as (values,):
+                    values[:] = 1
+                pool.delete(f"{name}/old")
+                purge = old.command("purge", array.name, check=False).stderr
+                archive = old.command("archive", array.name, "--to", "cold", check=False).stderr
+            refusals.append(("in a program" in purge, "a batch is writing" in archive))
+            old.command("upgrade", "finalize", check=name == "before")
+        assert refusals == [(False, False), (True, True)]

@@ -6,7 +6,6 @@ from functools import partial
 import pytest
 import xarray as xr
 
-import saltpan
 from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from security.test_strangers import be  # noqa: F401
 from security.users import ALICE, BOB, CAROL, OCEAN, acting, seen, write_step
@@ -86,9 +85,9 @@ def test_a_rollback_leaves_a_dataset_shared_that_nobody_closed(stand_ins, pool, 
         assert seen(bob, "d/level") == {7}
 
 
-@pytest.mark.open_bug("RGT7", raises=saltpan.PermissionDenied)
 @pytest.mark.parametrize("snapshot", ["monday", None], ids=["named", "control"])
 def test_a_colleagues_open_dataset_outlasts_an_append(stand_ins, pool, snapshot):
+    """RGT7."""
     write_step(pool, "d")
     pool.chmod("d/level", 0o644)
     pool.create_snapshot("monday", "d")

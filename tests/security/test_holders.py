@@ -1,5 +1,6 @@
 """Whoever has an array open while it is replaced reads on, and nobody else gets in by them."""
 
+import contextlib
 import pickle
 import signal
 
@@ -145,3 +146,24 @@ def test_a_holder_reads_on_after_its_nodes_fault(start_pool, monkeypatch, fault)
         assert holder.hear() == "7 7"
     with acting(stand_ins, CAROL) as carol:
         assert not seen(carol, "d/a", "nightly")
+
+
+def test_a_holder_is_not_denied_by_a_leader_who_has_yet_to_hear_its_node(start_pool, monkeypatch):
+    """SHR6. The holder's node led the directory, so no later leader knows its pins."""
+    monkeypatch.delenv("SALTPAN_RESTART_WAIT")
+    stand_ins = start_pool(5)
+    publish(stand_ins)
+    home = stand_ins.leader()
+    with acting(stand_ins, BOB):
+        elsewhere = stand_ins.connect((home + 1) % 5)
+    code = "fixed = pool.snapshot('d'); print(fixed.version); input(); print(fixed['d/a'][0])"
+    holder = stand_ins.start(home, code, uid=BOB)
+    copy = saltpan.Array(elsewhere, elsewhere.open("d/a")._describe(), Pin(int(holder.hear())))
+    replace_and_close(stand_ins.connect((home + 1) % 5))
+    stand_ins.kill(home)
+    with contextlib.suppress(saltpan.Unavailable):
+        assert copy[0] == 7
+    stand_ins.up()
+    assert copy[0] == 7
+    holder.tell()
+    assert holder.hear() == "7"

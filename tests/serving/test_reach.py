@@ -1,10 +1,13 @@
 """The token gives a colleague nothing from outside the served group that is closed to them."""
 
+import contextlib
 import json
 
 import pytest
 
-from saltpan.housekeeping import restore_snapshot
+from saltpan import Error, PermissionDenied
+from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
+from saltpan.transfer import export_dataset
 from security.users import ALICE, BOB, OCEAN, acting, write_step
 from serving.servers import get, served
 
@@ -16,21 +19,25 @@ def root_of(server):
 
 
 @pytest.mark.parametrize(
-    ("naming", "named", "is_shown"),
+    ("group", "naming", "named", "is_shown"),
     [
-        (0o666, 0o600, False),
-        (0o666, 0o660, False),
-        (0o660, 0o600, False),
-        (0o666, 0o644, True),
-        (0o660, 0o640, True),
-        (0o644, 0o600, True),
+        (0o700, 0o666, 0o600, False),
+        (0o700, 0o666, 0o660, False),
+        (0o700, 0o660, 0o600, False),
+        (0o755, 0o666, 0o644, True),
+        (0o750, 0o660, 0o640, True),
+        (0o755, 0o664, 0o640, False),
+        (0o700, 0o644, 0o600, True),
+        (0o755, 0o644, 0o600, False),
     ],
 )
 @pytest.mark.parametrize("by", ["bounds", "climatology", "dimension"])
 def test_what_others_can_name_is_served_only_if_they_may_read_it(
-    stand_ins, pool, by, naming, named, is_shown
+    stand_ins, pool, by, group, naming, named, is_shown
 ):
     """SRV1."""
+    pool.create_group("ocean", mode=0o755)
+    pool.create_group("ocean/pub", mode=group)
     if by == "dimension":
         pool.create("ocean/secret", 3, dims=["secret"], mode=named)
         pool.create("ocean/pub/sst", 3, dims=["secret"], mode=naming)
@@ -63,9 +70,9 @@ def test_a_colleague_cannot_move_a_private_array_into_the_store(stand_ins, pool,
     with served(stand_ins, "ocean/pub") as server:
         stand_ins.run(0, "pool.rename({'ocean/secret': 'ocean/pub/secret'})", uid=second_user)
         assert root_of(server)[0] == {"sst"}
-        assert f"ocean/pub/secret (user {second_user} moved it there" in root_of(server)[1]
+        assert "ocean/pub/secret (it is less open than its group" in root_of(server)[1]
         assert get(f"{server.newest()}/secret/c/0")[0] == 400
-        pool.rename({"ocean/pub/secret": "ocean/pub/secret"})
+        pool.chmod("ocean/pub/secret", 0o644)
         assert root_of(server) == ({"sst", "secret"}, None)
 
 
@@ -112,15 +119,17 @@ def test_a_private_array_that_a_colleague_puts_in_a_served_ones_place_is_refused
         assert (status, b"moved it there" in body) == (592, True)
 
 
-def test_private_arrays_that_their_owner_has_placed_are_served(stand_ins, pool, second_user):
+def test_private_arrays_are_served_in_a_private_group_or_by_their_own_names(stand_ins, pool):
     pool.create_group("ocean", mode=0o777)
     pool.create("ocean/moved", 3, mode=0o600)
-    code = "pool.create_group('ocean/new', mode=0o777); pool.rename({'ocean/new': 'ocean/pub'})"
-    stand_ins.run(0, code, uid=second_user)
-    pool.create("ocean/pub/made", 3, mode=0o600)
-    pool.rename({"ocean/moved": "ocean/pub/moved"})
-    with served(stand_ins, "ocean/pub") as server:
+    pool.create_group("ocean/own", mode=0o700)
+    pool.create("ocean/own/made", 3, "u1", mode=0o600)[:] = 7
+    with served(stand_ins, "ocean/moved") as server:
+        assert root_of(server) == ({"moved"}, None)
+    pool.rename({"ocean/moved": "ocean/own/moved"})
+    with served(stand_ins, "ocean/own") as server:
         assert root_of(server) == ({"made", "moved"}, None)
+        assert get(f"{server.url}/made/c/0") == (200, bytes([7, 7, 7]))
 
 
 def test_an_array_that_a_colleague_moves_in_brings_no_private_coordinate(
@@ -189,21 +198,116 @@ def move_a_private_array_in(stand_ins, pool, mover):
 
 
 def test_an_array_that_its_owner_moves_away_and_back_is_served(stand_ins, pool, second_user):
-    """SVT3."""
-    move_a_private_array_in(stand_ins, pool, second_user)
+    """SVT3. A colleague has moved its private group to the name that is served."""
+    pool.create_group("ocean", mode=0o777)
+    pool.create_group("ocean/own", mode=0o700)
+    pool.create("ocean/own/secret", 3, mode=0o600)
+    stand_ins.run(0, "pool.move('ocean/own', 'ocean/pub')", uid=second_user)
     with served(stand_ins, "ocean/pub") as server:
-        assert "`saltpan mv` it away and back" in root_of(server)[1]
-        stand_ins.command("mv", "ocean/pub/secret", "ocean/secret")
-        stand_ins.command("mv", "ocean/secret", "ocean/pub/secret")
-        assert root_of(server) == ({"sst", "secret"}, None)
+        assert root_of(server)[0] == set()
+        assert "`saltpan mv` ocean/pub away and back" in root_of(server)[1]
+        stand_ins.command("mv", "ocean/pub", "ocean/own")
+        stand_ins.command("mv", "ocean/own", "ocean/pub")
+        assert root_of(server) == ({"secret"}, None)
 
 
-@pytest.mark.open_bug("SVT4")
-@pytest.mark.parametrize("case", ["rollback", "control"])
-def test_a_rollback_serves_nothing_that_a_colleague_moved_in(stand_ins, pool, second_user, case):
+@pytest.mark.parametrize("case", ["rollback", "backup", "cp", "replacement", "control"])
+def test_a_rollback_serves_nothing_that_a_colleague_moved_in(
+    stand_ins, pool, second_user, tmp_path, case
+):
+    """SVT4, OTL13, SIB4, K130. In each case the pool no longer knows who moved the array."""
     move_a_private_array_in(stand_ins, pool, second_user)
     pool.create_snapshot("monday", "ocean/pub")
     if case == "rollback":
         restore_snapshot(pool, "monday", "ocean/pub")
-    with served(stand_ins, "ocean/pub") as server:
+    elif case == "backup":
+        back_up(pool, "ocean", tmp_path / "saved")
+        restore_backup(pool, tmp_path / "saved", "ocean", overwrite=True)
+    elif case == "cp":
+        pool.clone("ocean/pub", "copy")
+    elif case == "replacement":
+        pool.delete("ocean/pub/secret")
+        pool.create("ocean/pub/secret", 4, mode=0o600)
+    with served(stand_ins, "copy" if case == "cp" else "ocean/pub") as server:
         assert root_of(server)[0] == {"sst"}
+
+
+def test_a_served_array_is_not_followed_to_a_less_open_one(stand_ins, pool):
+    """SIB4. A colleague may have moved in the array that it has replaced."""
+    pool.create("ocean/sst", 3, mode=0o644)
+    with served(stand_ins, "ocean/sst") as server:
+        pool.delete("ocean/sst")
+        pool.create("ocean/sst", 3, mode=0o600)
+        status, body = get(server.latest)
+        assert (status, b"something less open" in body) == (591, True)
+
+
+def test_a_deletion_uncovers_no_private_coordinate(stand_ins, pool, second_user, tmp_path):
+    """SHR2."""
+    pool.create("survey/station", 3, dims=["station"], mode=0o600)
+    pool.create_group("survey/public", mode=0o777)
+    for name in "station", "temp":
+        pool.create(f"survey/public/{name}", 3, dims=["station"], mode=0o644)
+    with served(stand_ins, "survey/public") as server:
+        stand_ins.run(0, "pool.delete('survey/public/station')", uid=second_user)
+        assert root_of(server)[0] == {"temp"}
+    with pytest.raises(PermissionDenied, match="refers to 'survey/station'"):
+        export_dataset(pool, "survey/public", tmp_path / "out.nc")
+
+
+@pytest.mark.parametrize("mode", [0o755, 0o700])
+@pytest.mark.parametrize("change", ["overwritten", "deleted"])
+def test_an_owners_purge_reaches_their_own_server(stand_ins, pool, change, mode):
+    """SHR4."""
+    pool.create_group("report", mode=mode)
+    pool.create("report/table", 3, "u1", mode=mode & 0o666)[:] = 7
+    with served(stand_ins, "report") as server:
+        if change == "deleted":
+            pool.delete("report/table")
+        else:
+            pool.open("report/table")[:] = 0
+        assert get(f"{server.url}/table/c/0") == (200, bytes([7, 7, 7]))
+        pool.purge("report/table")
+        assert get(f"{server.url}/table/c/0")[0] == 592
+        if change == "overwritten":
+            assert get(f"{server.newest()}/table/c/0") == (200, bytes(3))
+
+
+def test_an_owners_chmod_reaches_their_own_server(stand_ins, pool):
+    pool.create_group("report", mode=0o755)
+    pool.create("report/table", 3, "u1", mode=0o644)[:] = 7
+    with served(stand_ins, "report") as server:
+        pool.chmod("report/table", 0o600)
+        assert get(f"{server.url}/table/c/0")[0] == 592
+
+
+@pytest.mark.open_bug("SHR4")
+@pytest.mark.parametrize("name", ["height", "level"], ids=["renamed", "control"])
+def test_a_purge_reaches_an_earlier_form_on_the_owners_server(stand_ins, pool, name):
+    write_step(pool, "d")
+    with served(stand_ins, "d") as server:
+        write_step(pool, "d", 0, mode="w")
+        pool.rename({"d/level": f"d/{name}"})
+        with contextlib.suppress(Error):
+            pool.purge(f"d/{name}")
+            assert get(f"{server.url}/level/c/0/0")[0] == 592
+
+
+@pytest.mark.open_bug("SVT4")
+@pytest.mark.parametrize("case", ["rollback", "control"])
+def test_a_new_server_refuses_a_private_array_that_was_moved_to_its_name(
+    stand_ins, pool, second_user, case
+):
+    pool.create_group("ocean", mode=0o777)
+    pool.create("ocean/secret", 3, mode=0o600)
+    stand_ins.run(0, "pool.move('ocean/secret', 'ocean/sst')", uid=second_user)
+    pool.create_snapshot("monday", "ocean")
+    if case == "rollback":
+        restore_snapshot(pool, "monday", "ocean/sst")
+    refusal = ""
+    try:
+        with served(stand_ins, "ocean/sst"):
+            pass
+    except AssertionError as error:
+        refusal = str(error)
+    assert "moved it there" in refusal

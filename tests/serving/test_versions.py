@@ -142,7 +142,8 @@ def test_rights_that_are_revoked_fail_every_client(stand_ins, pool, second_user,
             pool.purge("bay/sst")
         all_fail(opened, 592)
         if how == "chmod":
-            assert get(server.latest)[0] == 592
+            assert b"bay/sst (it is less open" in get(f"{server.newest()}/zarr.json")[1]
+            assert get(f"{server.newest()}/sst/0.0")[0] == 400
             array.chmod(0o644)
             all_read(opened)
 

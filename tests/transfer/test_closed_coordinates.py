@@ -22,7 +22,10 @@ def test_what_is_left_out_need_not_be_readable(stand_ins, tmp_path, second_user,
 
 @pytest.mark.parametrize(
     ("naming", "named", "is_refused"),
-    [(0o664, 0o600, True), (0o666, 0o660, True), (0o664, 0o640, False), (0o644, 0o600, False)],
+    [
+        *[(0o664, 0o600, True), (0o666, 0o660, True), (0o664, 0o640, True), (0o644, 0o600, True)],
+        *[(0o666, 0o644, False), (0o660, 0o640, False), (0o600, 0o600, False)],
+    ],
 )
 @pytest.mark.parametrize("by", ["attribute", "dimension", "sibling"])
 def test_what_others_can_name_is_exported_only_if_they_may_read_it(
@@ -70,5 +73,5 @@ def test_a_colleagues_move_brings_no_private_array_into_an_export(
     if mode == 0o644:
         assert {"d/secret", "d/edges"} & {*export()}
     else:
-        with pytest.raises(PermissionDenied, match="who have moved either"):
+        with pytest.raises(PermissionDenied, match="which is closed to some"):
             export()

@@ -20,13 +20,15 @@ const FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLO
 
 /// Fails unless the folder `root` has the private folder of a pool whose nodes run as the caller.
 pub fn check_takes_stores(root: &Path, pool: PoolId) -> io::Result<()> {
-    descend(root, &private_folder(pool), false).map(drop)
+    descend(root, &private_folder(pool), false)?;
+    check_cannot_be_renamed(root)
 }
 
 /// Writes a new file, and syncs it and every folder above it.
 pub(crate) fn put(root: &Path, path: &str, bytes: &[u8]) -> io::Result<()> {
     let (parent, name) = split(path)?;
     let folder = descend(root, parent, true)?;
+    check_cannot_be_renamed(root)?;
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     let mut file = File::from(rustix::fs::openat(&folder, name, flags, Mode::RUSR)?);
     file.write_all(bytes)?;
@@ -109,6 +111,19 @@ fn not_initialised(root: &Path, private: &str) -> io::Error {
          user who runs the nodes must run `mkdir -m 700 {}` once",
         shell::quoted(root.join(private).display())
     ))
+}
+
+/// Whoever may write the archive's folder can rename the private one away, unless it is sticky.
+fn check_cannot_be_renamed(root: &Path) -> io::Result<()> {
+    let mode = Mode::from_raw_mode(rustix::fs::stat(root)?.st_mode);
+    if mode.contains(Mode::SVTX) || !mode.intersects(Mode::WGRP | Mode::WOTH) {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "other users may write the archive's folder, and so could rename the pool's stores away; its \
+         owner must run `chmod +t {}` once",
+        shell::quoted(root.display())
+    )))
 }
 
 fn check_private(folder: &OwnedFd, name: &str) -> io::Result<()> {

@@ -87,7 +87,7 @@ pub use interrupt::set_interrupt_check;
 pub use listing::Listing;
 pub use mapping::check_page_size;
 pub use pager::set_resident_limit;
-pub use pin::{Pin, PinnedTree};
+pub use pin::{PassingSnapshot, Pin, PinnedTree};
 pub use pool::{BeginOptions, GuardedBegin, Pool, set_guard};
 pub use restart_wait::limit_restart_wait;
 pub use saltpan_proto::local::Hints;

@@ -117,6 +117,19 @@ impl Pool {
         unpack!(self.call(Call::Givers)?, Reply::Givers(it) => it)
     }
 
+    /// See [`Query::HeldForms`](saltpan_proto::directory::Query::HeldForms).
+    #[doc(hidden)]
+    pub fn held_forms(&self) -> Result<Vec<saltpan_proto::directory::HeldForm>> {
+        let (since, mut forms, mut after) = (self.version()?, Vec::new(), None);
+        loop {
+            let reply = self.call(Call::HeldForms { since, after })?;
+            let page = unpack!(reply, Reply::HeldForms(page) => page)?;
+            let Some(last) = page.last() else { return Ok(forms) };
+            after = Some((last.array, last.holder));
+            forms.extend(page);
+        }
+    }
+
     /// The names of the arrays that their owners have purged from a snapshot, scratch arrays apart.
     #[doc(hidden)]
     pub fn purged_from(&self, snapshot: &str) -> Result<Vec<String>> {

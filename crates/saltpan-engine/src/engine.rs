@@ -480,6 +480,20 @@ impl Engine {
         unpack!(self.0.ask(Query::Givers { uid }).await?, Answer::Givers(it) => it)
     }
 
+    /// See [`Query::HeldForms`]. There are none until the upgrade from release 0.4 is finalized.
+    pub async fn held_forms(
+        &self,
+        since: Version,
+        after: Option<(ArrayId, Option<u32>)>,
+    ) -> Result<Vec<saltpan_proto::directory::HeldForm>> {
+        if !self.membership().format.allows(Gate::HeldFormsQuery) {
+            return Ok(Vec::new());
+        }
+        let answer =
+            crate::transaction::retry(|| self.0.ask(Query::HeldForms { since, after })).await?;
+        unpack!(answer, Answer::HeldForms(it) => it)
+    }
+
     /// See [`Query::Histories`].
     pub async fn histories(
         &self,

@@ -3,6 +3,7 @@
 //! Each format is metadata, and raw values at places that can be computed. See journal/mount.md and
 //! journal/serving.md.
 
+mod audience;
 mod axes;
 mod classic;
 mod dtype;
@@ -16,7 +17,7 @@ mod shared_pin;
 mod tagged;
 mod zarr;
 
+pub use audience::Audience;
 pub use classic::{ClassicFile, untagged_json};
 pub use mount::{FILESYSTEM_NAME, Mount, Watch, fail_requests};
-pub use movers::Placed;
 pub use zarr::{Subject, ZarrChunk, ZarrEntry, ZarrFormat, ZarrOptions, ZarrStore};

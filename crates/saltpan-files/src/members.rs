@@ -1,13 +1,11 @@
 //! Which arrays a file shows.
 
-use std::cell::LazyCell;
-
 use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 use serde_json::Value;
 
+use crate::audience::Audience;
 use crate::axes::last_part;
 use crate::classic::Declared;
-use crate::movers::Movers;
 use crate::paths::{join, parent};
 
 /// Whether a listing's lengths are of one version. They are once it has been pinned.
@@ -32,7 +30,7 @@ pub(crate) struct Members<'a> {
     /// None for the file of one array.
     pub(crate) group: Option<&'a GroupInfo>,
     pub(crate) arrays: Vec<&'a ArrayInfo>,
-    /// Those of the groups above that it would have, but for [`may_bring_in`].
+    /// Those of the groups above that it would have, but which are closed to some of its [`Audience`].
     pub(crate) withheld: Vec<&'a ArrayInfo>,
 }
 
@@ -76,7 +74,10 @@ impl<'a> Members<'a> {
         readers: Readers,
     ) {
         let (mut axes, variables) = (Vec::new(), self.arrays.clone());
-        let movers = LazyCell::new(|| Movers::of(tree));
+        let mut audience = match readers {
+            Readers::Own => Audience::default(),
+            Readers::Lent => Audience::default().with_users_of(home.access),
+        };
         for ArrayInfo { spec, .. } in &self.arrays {
             for (dim, &length) in spec.dims.iter().flatten().zip(&spec.shape) {
                 if axes.iter().all(|(other, _)| other != dim) && !self.has(dim) {
@@ -91,6 +92,8 @@ impl<'a> Members<'a> {
                 Some(above) if !axes.is_empty() && !above.is_folder() => home = above,
                 _ => return,
             }
+            // They can put an array under a coordinate's name, or take away the one that hid it.
+            audience = audience.with_writers_of(home.access);
             for (dim, length) in std::mem::take(&mut axes) {
                 let Some(found) = tree.array(&join(&home.name, &dim)) else {
                     axes.push((dim, length));
@@ -100,11 +103,12 @@ impl<'a> Members<'a> {
                 if !fits || found.spec.dims.as_deref() != Some(std::slice::from_ref(&dim)) {
                     continue;
                 }
-                let mut along = variables
+                let along = variables
                     .iter()
                     .filter(|it| it.spec.dims.iter().flatten().any(|it| *it == dim));
-                if readers == Readers::Own || along.any(|it| may_bring_in(&movers, it, found)) {
-                    self.add_coordinate((tree, &movers), home, found);
+                let mut audiences = along.map(|it| audience.clone().with_writers_of(it.access));
+                if readers == Readers::Own || audiences.any(|it| it.may_read(found.access)) {
+                    self.add_coordinate(tree, home, found, audience.clone());
                 } else {
                     self.withheld.push(found);
                 }
@@ -114,16 +118,18 @@ impl<'a> Members<'a> {
 
     fn add_coordinate(
         &mut self,
-        (tree, movers): (&'a Listing, &Movers<'_>),
+        tree: &'a Listing,
         home: &GroupInfo,
         coordinate: &'a ArrayInfo,
+        audience: Audience,
     ) {
+        let audience = audience.with_writers_of(coordinate.access);
         let attrs: Value = serde_json::from_str(&coordinate.spec.attrs).unwrap_or_default();
         self.arrays.push(coordinate);
         for name in ["bounds", "climatology"].into_iter().filter_map(|key| attrs[key].as_str()) {
             let is_new = !name.contains('/') && !self.has(name);
             match tree.array(&join(&home.name, name)).filter(|_| is_new) {
-                Some(it) if may_bring_in(movers, coordinate, it) => self.arrays.push(it),
+                Some(it) if audience.may_read(it.access) => self.arrays.push(it),
                 found => self.withheld.extend(found),
             }
         }
@@ -132,10 +138,6 @@ impl<'a> Members<'a> {
     fn has(&self, part: &str) -> bool {
         self.arrays.iter().any(|it| last_part(&it.spec.name) == part)
     }
-}
-
-fn may_bring_in(movers: &Movers<'_>, naming: &ArrayInfo, named: &ArrayInfo) -> bool {
-    movers.array(naming).may_bring_in(&movers.array(named))
 }
 
 /// Fails if the `owners` of a group's children share only a folder.

@@ -393,6 +393,8 @@ pub enum Call {
     /// Which committed bytes lie in files, among up to [`MAX_MASKED_BYTES`](crate::external::MAX_MASKED_BYTES)
     /// of a range. Answers `Mask`.
     ExternalMask { range: RangeRef, packed: Range<u64> },
+    /// See [`Query::HeldForms`](crate::directory::Query::HeldForms). Answers `HeldForms`.
+    HeldForms { since: Version, after: Option<(ArrayId, Option<u32>)> },
 }
 
 /// When a program will read a block that it pins.
@@ -559,4 +561,5 @@ pub enum Reply {
     Keepers(Vec<Keeper>),
     /// A bit for each byte, the lowest first.
     Mask(Bytes),
+    HeldForms(Vec<crate::directory::HeldForm>),
 }

@@ -54,6 +54,10 @@ pub enum Gate {
     SoundSchedules,
     /// For [`Command::JudgeChunk`](crate::directory::Command::JudgeChunk), and the query for those chunks.
     BadChunks,
+    /// For [`Query::HeldForms`](crate::directory::Query::HeldForms).
+    HeldFormsQuery,
+    /// Where Unix groups have quotas, an array is not archived while a batch has staged bytes for it.
+    ArchivingBesideBatches,
     /// For [`Upgrade::Planted`].
     #[cfg(feature = "planted")]
     Planted,

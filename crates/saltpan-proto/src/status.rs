@@ -234,6 +234,10 @@ pub struct UserStatus {
     /// The further bytes of its clones that other arrays pay for.
     #[serde(default)]
     pub shared_bytes: u64,
+    /// Whether its readers keep more old versions than there is free flash, or than its quota. That is about
+    /// half of what stops its writes.
+    #[serde(default)]
+    pub keeps_many_versions: bool,
 }
 
 /// One range that is locked or waited for.

@@ -2,15 +2,8 @@
 
 use pyo3::prelude::*;
 use pyo3::types::PyList;
-use saltpan_files::Placed;
-use saltpan_proto::{Access, Mover, Placement, Version};
-
-/// When it got its place, and the user and Unix group of its mover. It is plain so that it can be pickled.
-type PlainPlacement = (u64, Option<(u32, Option<u32>)>);
-
-fn plain(Placement { at, mover }: Placement) -> PlainPlacement {
-    (at.0, mover.map(|it| (it.uid, it.gid)))
-}
+use saltpan_files::Audience;
+use saltpan_proto::Access;
 
 /// The description of an array or a group, or a copy of one.
 #[derive(FromPyObject)]
@@ -18,24 +11,14 @@ pub struct Described {
     owner: u32,
     group: u32,
     mode: u16,
-    placement: PlainPlacement,
 }
 
-/// [`Placed::may_bring_in`]. Each of the two comes with the groups above it, outwards.
+/// Whether all who may use `naming`, or write one of `groups`, may read `named`. See [`Audience`].
 #[pyfunction]
-pub fn may_bring_in(
-    naming: (Described, Vec<Described>),
-    named: (Described, Vec<Described>),
-) -> bool {
-    let placed = |(own, above): (Described, Vec<Described>)| {
-        let access = Access { owner: own.owner, group: own.group, mode: own.mode };
-        let lineage = [own].into_iter().chain(above).map(|it| {
-            let (at, mover) = it.placement;
-            Placement { at: Version(at), mover: mover.map(|(uid, gid)| Mover { uid, gid }) }
-        });
-        Placed::new(access, lineage)
-    };
-    placed(naming).may_bring_in(&placed(named))
+pub fn may_bring_in(naming: Described, groups: Vec<Described>, named: Described) -> bool {
+    let access = |Described { owner, group, mode }| Access { owner, group, mode };
+    let users = Audience::default().with_users_of(access(naming));
+    groups.into_iter().map(access).fold(users, Audience::with_writers_of).may_read(access(named))
 }
 
 /// An array at one version.
@@ -61,7 +44,6 @@ pub struct ArrayInfo {
     pub dims: Option<Vec<String>>,
     pub storage: String,
     pub position: u64,
-    pub placement: PlainPlacement,
 }
 
 impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
@@ -76,7 +58,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             external_bytes,
             shared_bytes,
             archived_bytes,
-            placement,
+            placement: _,
             ..
         } = info;
         Self {
@@ -99,7 +81,6 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             dims: spec.dims,
             storage: spec.storage,
             position,
-            placement: plain(placement),
         }
     }
 }
@@ -120,7 +101,6 @@ pub struct GroupInfo {
     modified_s: u64,
     unsettled: bool,
     uncertain: bool,
-    placement: PlainPlacement,
 }
 
 impl From<saltpan_proto::GroupInfo> for GroupInfo {
@@ -138,7 +118,6 @@ impl From<saltpan_proto::GroupInfo> for GroupInfo {
             modified_s: info.modified_s,
             unsettled: info.unsettled,
             uncertain: info.uncertain,
-            placement: plain(info.placement),
         }
     }
 }

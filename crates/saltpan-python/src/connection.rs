@@ -10,7 +10,7 @@ use saltpan_proto::{ArrayId, CatalogChange, Error, NodeId, Outcome, Reach, Versi
 
 use crate::call::{self, bad_value, waiting};
 use crate::catalog::{ArrayInfo, GroupInfo, Listing};
-use crate::pin::{Pin, pin_tree};
+use crate::pin::{Pin, pin_arrays, pin_in_directory, pin_tree};
 use crate::transaction::{AxisArg, RangeArg, Transaction, index};
 
 type Accesses = Vec<(u32, u32, u16)>;
@@ -150,6 +150,19 @@ impl Connection {
     ) -> PyResult<(Listing, Pin)> {
         let reach = if around { Reach::Around } else { Reach::Under };
         pin_tree(py, &self.pool, (name, reach), choose.as_ref())
+    }
+
+    fn pin_in_directory(&self, py: Python<'_>, name: &str) -> PyResult<(Listing, Pin)> {
+        pin_in_directory(py, &self.pool, name)
+    }
+
+    fn pin_arrays(&self, py: Python<'_>, arrays: Vec<u64>, version: u64) -> PyResult<Option<Pin>> {
+        pin_arrays(py, &self.pool, arrays, version)
+    }
+
+    /// As JSON.
+    fn held_forms(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(serde_json::json!(waiting(py, || self.pool.held_forms())?).to_string())
     }
 
     fn last_change(&self, py: Python<'_>, array: u64, at: u64) -> PyResult<u64> {

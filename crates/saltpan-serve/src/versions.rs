@@ -9,7 +9,9 @@ use saltpan_client::{Error, ErrorKind, Pool, Result};
 use saltpan_files::{Subject, ZarrOptions, ZarrStore};
 
 const MOST_VERSIONS: usize = 256;
-/// For the metadata of all versions. Two are kept whatever their size.
+/// So many are kept whatever their size.
+const LEAST_VERSIONS: usize = 2;
+/// For the metadata of all versions.
 const MOST_BYTES: u64 = 64 << 20;
 /// When no more versions fit, one that has been unused for this long makes room.
 const IN_USE_FOR: Duration = Duration::from_secs(60);
@@ -70,14 +72,25 @@ impl Versions {
         // No other process gives this id, even after a rebuilt directory has reused the number.
         let id = format!("{}-{:016x}", store.version().0, rand::random::<u64>());
         let (memory_bytes, store) = (store.memory_bytes(), Arc::new(store));
+        let lacks_flash = self.lacks_flash();
         let mut table = self.table.lock();
-        table.make_room(memory_bytes)?;
+        table.make_room(memory_bytes, lacks_flash)?;
         table.kept.insert(
             id.clone(),
             Kept { store: Arc::clone(&store), memory_bytes, used: Instant::now() },
         );
         table.newest.clone_from(&id);
         Ok((id, store))
+    }
+
+    /// Readers choose how many versions are kept, and must not spend what the user's own writes need.
+    fn lacks_flash(&self) -> bool {
+        if self.table.lock().kept.len() < LEAST_VERSIONS {
+            return false;
+        }
+        let directory = self.pool.status().ok().and_then(|it| it.directory.ok());
+        let uid = rustix::process::geteuid().as_raw();
+        directory.is_some_and(|it| it.users.get(&uid).is_some_and(|it| it.keeps_many_versions))
     }
 
     /// None if the newest in the table has the same bytes.
@@ -123,10 +136,12 @@ impl Versions {
 }
 
 impl Table {
-    fn make_room(&mut self, more_bytes: u64) -> Result<()> {
+    fn make_room(&mut self, more_bytes: u64, lacks_flash: bool) -> Result<()> {
+        // How much each version keeps is not known, so a new one takes the place of an old one.
+        let most = if lacks_flash { self.kept.len() } else { MOST_VERSIONS };
         loop {
             let bytes = more_bytes + self.kept.values().map(|it| it.memory_bytes).sum::<u64>();
-            if self.kept.len() < 2 || (self.kept.len() < MOST_VERSIONS && bytes <= MOST_BYTES) {
+            if self.kept.len() < LEAST_VERSIONS || (self.kept.len() < most && bytes <= MOST_BYTES) {
                 return Ok(());
             }
             let idlest = self.kept.iter().max_by_key(|(_, it)| it.idle());

@@ -14,7 +14,9 @@ use serde::Deserialize;
 use crate::document::Record;
 
 pub(crate) fn convert(old: &[u8]) -> Result<Directory> {
-    Ok(rmp_serde::from_slice(&with_new_fields(old)?)?)
+    let mut directory: Directory = rmp_serde::from_slice(&with_new_fields(old)?)?;
+    directory.note_unknown_gifts();
+    Ok(directory)
 }
 
 pub(crate) fn with_new_fields(old: &[u8]) -> Result<Vec<u8>> {

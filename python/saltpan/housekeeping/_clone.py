@@ -19,7 +19,6 @@ from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
-_ATTEMPTS = 3
 _THREADS = 64
 """Each array takes a commit, and the directory syncs those that come together at once."""
 
@@ -35,13 +34,15 @@ def clone(pool: Pool, source: str, name: str) -> Array | Group:
         raise ValueError("a copy needs the name of an array or a group, and a new name")
     _native.check_not_staged(f"{source}/")
     _check_free(pool, source, name)
-    for _ in range(_ATTEMPTS):
-        with pool.snapshot(source) as fixed:
-            try:
-                return _clone(pool, fixed, source, name)
-            except _WithdrawnError as error:
-                refusal = error.__cause__
-    raise refusal or PermissionDenied(f"you may not read {source!r}")
+    with contextlib.suppress(_WithdrawnError), pool.snapshot(source) as fixed:
+        return _clone(pool, fixed, source, name)
+    # The directory shares a replaced array's bytes only with a holder whom it knows itself.
+    # The plain snapshot comes first, so that a source that has been closed is refused as such.
+    with pool.snapshot(source), pool._pin_in_directory(source) as fixed:
+        try:
+            return _clone(pool, fixed, source, name)
+        except _WithdrawnError as error:
+            raise (error.__cause__ or error) from None
 
 
 def _clone(pool: Pool, fixed: Snapshot, source: str, name: str) -> Array | Group:

@@ -38,7 +38,7 @@ def chosen(
 ) -> Iterator[tuple[Snapshot, Dataset]]:
     """The dataset to export, at one version: the newest, or that of a named snapshot.
 
-    If it `is_passed_on`, no other user may have brought in an array that is closed to them.
+    If it `is_passed_on`, an array that was not asked for must be as open as one that names it.
     """
     fixed, outer = fix(pool, name, snapshot)
     with fixed:
@@ -53,22 +53,27 @@ def chosen(
 
 
 def _check_brought_in(needed: _Needed, groups: Mapping[str, GroupInfo]) -> None:
-    """Whoever may change a variable's metadata, or move arrays, can have it name any array."""
+    """Each must be open to all who may use what names it, or write a group between the two.
 
-    def placed(info: _access.Info) -> tuple[_access.Info, list[GroupInfo]]:
-        return info, [groups[at] for at in reversed(lineage(info.name)[:-1]) if at in groups]
+    They can have it name any array, or put any under that name.
+    """
+
+    def may_name(by: _access.Info, named: ArrayInfo) -> bool:
+        one, other = ({*lineage(each.name)[:-1]} for each in (by, named))
+        between = (one ^ other) | {max(one & other, key=len, default="")}
+        return may_bring_in(by, [groups[at] for at in between if at in groups], named)
 
     left = dict(needed)
     while left:
         # Arrays that name each other cannot vouch for each other.
         pairs = [(by, it) for it, users in left.values() for by in users if by.name not in left]
-        allowed = {it.name for by, it in pairs if may_bring_in(placed(by), placed(it))}
+        allowed = {it.name for by, it in pairs if may_name(by, it)}
         if not allowed:
             by, closed = next(((by.name, it.name) for by, it in pairs), (min(left),) * 2)
             raise PermissionDenied(
-                f"{by!r} refers to {closed!r}, which is closed to some who may change {by!r}, or "
-                "who have moved either; to export both, export a group above them, and name them "
-                "in `--variables`"
+                f"{by!r} refers to {closed!r}, which is closed to some who may use {by!r}, or who "
+                "may write the groups of either; to export both, export a group above them, and "
+                "name them in `--variables`"
             )
         left = {at: it for at, it in left.items() if at not in allowed}
 

@@ -15,7 +15,7 @@ from typing import Any
 
 import numpy as np
 
-from saltpan._advice import option
+from saltpan._advice import option, printable
 from saltpan._dataset import Dataset, lineage
 from saltpan._encoding import encode_element, missing_element
 from saltpan._s3 import Location, S3Path
@@ -133,7 +133,7 @@ def drop_misfit_fills(dataset: Dataset) -> None:
         if fill is not None and not any(_holds(dtype, fill) for dtype in dtypes):
             del each.attrs["_FillValue"]
             problem = f"{each.path!r} holds {each.dtype}, so its `_FillValue` of {fill} is left out"
-            warnings.warn(problem, stacklevel=3)
+            warnings.warn(printable(problem), stacklevel=3)
 
 
 def enums_as_flags(dataset: Dataset) -> None:

@@ -158,6 +158,10 @@ class File(contextlib.ExitStack):
             for index in map(ctypes.c_size_t, range(count.value))
         ]
 
+    def is_linked(self, dataset: Id) -> bool:
+        """Whether an external link has led to a dataset of another file."""
+        return _text("H5Fget_name", dataset) != _text("H5Fget_name", self._id)
+
     def raw_files(self, dataset: Id) -> list[tuple[Path, int]]:
         """The files of a dataset with external storage, each with the size that it must have."""
         settings, found = self._settings(dataset), []

@@ -87,7 +87,10 @@ class Join:
         with contextlib.ExitStack() as stack:
             stage = stack.enter_context(_staging.stage(self.pool, self.name, key))
             files = self._summarize(mapper, progress)
-            readers = in_place.Readers.of(self.paths) if self.is_in_place else in_place.Readers()
+            readers = in_place.Readers()
+            if self.is_in_place:
+                linking = next((it.source for it in files if it.reaches_other_files), None)
+                readers = readers.of(self.paths, linking)
             stage.is_private = not readers.are_all
             if self.rules.append:
                 stack.enter_context(_locks.append_lock(self.pool, self.name, stage.revision))

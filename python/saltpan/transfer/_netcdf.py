@@ -137,7 +137,8 @@ def _describe_irregular(path: Path, drop: Collection[str], stack: contextlib.Exi
     from saltpan.transfer import _irregular_hdf5  # h5py takes memory once it is imported.
 
     dataset = _irregular_hdf5.describe(path, drop, stack, _LIBRARY)
-    virtual = _virtual.stored_elsewhere(path, [each.path for each in dataset.variables])
+    names = [each.path for each in dataset.variables]
+    virtual, dataset.reaches_other_files = _virtual.stored_elsewhere(path, names)
     stack.enter_context(_with_their_sources(path, virtual))
     return dataset
 
@@ -192,7 +193,7 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
         raise ValueError(f"{name!r} of {path} {problems[name]}; pass {option('--drop', name)}")
     kept = {name: each for name, each in found.items() if name not in drop}
     if file.disk_format == "HDF5":
-        virtual = _virtual.stored_elsewhere(path, kept)
+        virtual, reaches_other_files = _virtual.stored_elsewhere(path, kept)
         stack.enter_context(_with_their_sources(path, virtual))
         strings = {at: it for at, it in kept.items() if it.dtype is str and at not in virtual}
         if _sharing.is_unsafe(strings.values(), others):
@@ -207,6 +208,7 @@ def _describe(path: Path, drop: Collection[str], stack: contextlib.ExitStack) ->
         if sum(map(_count_chunks, dataset.variables)) > _MANY_CHUNKS:
             with _hdf5.File(path) as same:
                 same.shrink_cache()
+        dataset.reaches_other_files = reaches_other_files
     for name in (each for each in drop if each in found):
         dataset.note_dropped(name, found[name].dimensions, _readable_attrs(found[name]))
     return dataset

@@ -73,6 +73,8 @@ class Summary:
     """Of a file, from before it was read."""
     stale: frozenset[str] = frozenset()
     """Stored variables without steps that are to be replaced, since their files have changed."""
+    reaches_other_files: bool = False
+    """As for its `Dataset`."""
 
     @classmethod
     def of(
@@ -82,6 +84,7 @@ class Summary:
         tile = Decomposition({}) if is_stored else _decomposition.of(dataset)
         groups = {at: _described(it.attrs, _OF_ONE_FILE) for at, it in dataset.groups.items()}
         summary = cls(source, tile, encode_attrs(groups), is_stored=is_stored)
+        summary.reaches_other_files = dataset.reaches_other_files
         summary.stored_tile = _decomposition.of(dataset) if is_stored else None
         summary._measure(dataset, {*rules.along, *tile.extents})
         codings = {each.path: Coding.of(each, dataset) for each in dataset.variables}

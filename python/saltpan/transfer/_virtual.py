@@ -11,9 +11,12 @@ from saltpan.transfer._hdf5 import RENAMED, File, Id
 _DEEPEST = 16
 
 
-def stored_elsewhere(path: Path, variables: Iterable[str]) -> dict[str, str]:
-    """Those that are virtual or have external storage, each with its name in HDF5."""
-    found = {}
+def stored_elsewhere(path: Path, variables: Iterable[str]) -> tuple[dict[str, str], bool]:
+    """Those that are virtual or have external storage, each with its name in HDF5.
+
+    Also says whether any may take values from another file, in those ways or by a link.
+    """
+    found, is_linked = {}, False
     with File(path) as file:
         if not file.is_open:
             raise OSError(f"{str(path)!r} cannot be opened again; has it been moved?")
@@ -23,7 +26,8 @@ def stored_elsewhere(path: Path, variables: Iterable[str]) -> dict[str, str]:
                 dataset = file.dataset(name)
                 if dataset and file.is_stored_elsewhere(dataset):
                     found[variable] = name
-    return found
+                is_linked |= bool(dataset and file.is_linked(dataset))
+    return found, is_linked or bool(found)
 
 
 def problem(

@@ -181,7 +181,7 @@ def _open(
     pool: Pool | str | os.PathLike[str] | None,
     snapshot: Snapshot | str | None,
 ) -> tuple[_dataset.Dataset, Snapshot]:
-    name = group_name(_as_given(name), group)
+    name, is_named = group_name(_as_given(name), group), isinstance(snapshot, str)
     if not isinstance(snapshot, Snapshot):
         pool = to_pool(pool)
         snapshot = pool.snapshot(name) if snapshot is None else pool.open_snapshot(snapshot)
@@ -189,7 +189,10 @@ def _open(
         snapshot._warn_of_purged(name)
     if group and name in snapshot:
         raise NotFound(f"{name!r} is an array, and no group; leave out `group=`")
-    return _dataset.read(snapshot, name), snapshot
+    dataset = _dataset.read(snapshot, name)
+    if is_named:
+        snapshot._hold(each.data for each in dataset.variables)
+    return dataset, snapshot
 
 
 def _as_given(name: Any) -> Any:

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use saltpan_proto::local::{Call, MAX_PINNED_ARRAYS, Reply};
 
+pub use self::passing::PassingSnapshot;
 pub use self::tree::PinnedTree;
 use crate::interrupt::{WaitLimit, running_time};
 use crate::link::Renewable;
@@ -75,6 +76,8 @@ impl Pin {
             |(array, index)| (Declared { array, intent: Intent::Read(index) }, Hints::default());
         let ranges = Vec::from_iter(ranges.into_iter().map(declare));
         let options = BeginOptions { at: Some(self.version), ..BeginOptions::default() };
+        // After a restart of the node, only the pin gives the right to an array that has been replaced.
+        held.pool.repeating(|session, wait_limit| held.renew(session, wait_limit))?;
         let txn = held.pool.begin(&ranges, options)?;
         // In a directory that was rebuilt meanwhile, the version may stand for other bytes.
         held.pool.repeating(|session, wait_limit| held.renew(session, wait_limit))?;

@@ -1,7 +1,7 @@
-//! A named snapshot that lasts only until its version is pinned.
+//! A named snapshot that lasts only while one call needs it.
 //!
 //! It is for names that change faster than they can be listed. A named snapshot is that of its first log
-//! entry, so no later change can tear it.
+//! entry, so no later change can tear it. It also makes its user a holder whom the directory knows.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -14,13 +14,14 @@ use crate::{CatalogChange, Error, ErrorKind, Listing, Pool, Result};
 /// One that is older was left by a program that died with its node.
 const MOST_AGE_S: u64 = 600;
 
-pub(super) struct PassingSnapshot<'a> {
-    pool: &'a Pool,
+/// A named snapshot that is deleted when this is dropped.
+pub struct PassingSnapshot {
+    pool: Pool,
     name: String,
 }
 
-impl<'a> PassingSnapshot<'a> {
-    pub(super) fn create(pool: &'a Pool, prefix: &str) -> Result<Self> {
+impl PassingSnapshot {
+    pub(super) fn create(pool: &Pool, prefix: &str) -> Result<Self> {
         let start = format!("{PASSING_PREFIX}{}/", rustix::process::geteuid().as_raw());
         let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let made_s = |name: &str| name.strip_prefix(&start)?.split('/').next()?.parse::<u64>().ok();
@@ -30,7 +31,7 @@ impl<'a> PassingSnapshot<'a> {
             }
         }
         let snapshot = Self {
-            pool,
+            pool: pool.clone(),
             name: format!(
                 "{start}{now_s}/{:016x}",
                 RandomState::new().hash_one(std::process::id())
@@ -55,9 +56,9 @@ impl<'a> PassingSnapshot<'a> {
     }
 }
 
-impl Drop for PassingSnapshot<'_> {
+impl Drop for PassingSnapshot {
     fn drop(&mut self) {
-        delete(self.pool, std::mem::take(&mut self.name));
+        delete(&self.pool, std::mem::take(&mut self.name));
     }
 }
 

@@ -96,6 +96,23 @@ impl Pool {
         Ok(Some(PinnedTree { listing: Listing { arrays, ..listing }, changes, pin }))
     }
 
+    /// Pins some arrays at a version that is held. `None` if one of them does not have it any more.
+    pub fn pin_arrays(&self, arrays: &[ArrayId], version: Version) -> Result<Option<Pin>> {
+        Ok(Pin::new(self, arrays, version)?.map(|(pin, _)| pin))
+    }
+
+    /// Pins all that is under `name`, and holds it by a snapshot too. The directory knows of no pin, so only
+    /// then can a user clone another's array that has been replaced since.
+    pub fn pin_in_directory(&self, name: &str) -> Result<(PinnedTree, PassingSnapshot)> {
+        let snapshot = PassingSnapshot::create(self, name)?;
+        let listing = snapshot.open()?;
+        // A named snapshot lacks what its maker may not read, where a pin fails.
+        self.pin_tree(name, Reach::Under, |it| Ok(it.arrays.clone()))?;
+        let arrays = listing.arrays.clone();
+        let purged = || Error::permission_denied(format!("{name:?} has been purged; try again"));
+        Ok((self.pin_listed(listing, arrays)?.ok_or_else(purged)?, snapshot))
+    }
+
     /// A version after which an array's bytes and length have not changed, up to one that is held.
     pub fn last_change(&self, array: ArrayId, at: Version) -> Result<Version> {
         let gone = || Error::unavailable(format!("array {array} has no version {at} any more"));

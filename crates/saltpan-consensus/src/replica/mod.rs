@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use raft::prelude::{Entry, Message, MessageType};
 use saltpan_directory::{Absences, Scheduler};
-use saltpan_proto::directory::{Answer, Query};
+use saltpan_proto::directory::Answer;
 use saltpan_proto::{VOTERS, schema};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
@@ -345,8 +345,9 @@ impl Replica {
         let scheduler = leadership.as_ref().and_then(|leader| leader.scheduler.as_ref());
         let is_cut_off = raft.activity() == Activity::Leaderless;
         self.queries.answer_some(cx, state, is_cut_off, |asker, query| {
-            if let (&Query::Holds(pin), Some(scheduler)) = (query, scheduler) {
-                return scheduler.check_holds(&state.directory, pin).map(|()| Answer::Holds);
+            if let Some(answer) = scheduler.and_then(|it| it.about_holders(&state.directory, query))
+            {
+                return answer;
             }
             let mut answer = state.directory.query_for(asker.uid(), query);
             if let (Ok(Answer::Status(status)), Some(scheduler)) = (&mut answer, scheduler) {

@@ -64,7 +64,7 @@ impl Arrays {
         let is_deleted = self.existing(id).is_err();
         let now = if is_deleted { Access { mode: last.mode & 0o700, ..last } } else { last };
         let replaced = array.epoch(version).and_then(|it| it.last_access).filter(|_| is_kept);
-        let purged = (version < array.purged_at).then_some(Access { mode: 0o600, ..now });
+        let purged = (version < array.purged_at).then_some(Access { mode: 0, ..now });
         [now, last].into_iter().chain(replaced).chain(purged).collect()
     }
 

@@ -7,6 +7,20 @@ use imbl::OrdMap;
 use saltpan_proto::Version;
 use serde::{Deserialize, Serialize};
 
+use crate::Directory;
+
+/// A giver who stands for every user. No user has this id.
+const ANYBODY: u32 = u32::MAX;
+
+impl Directory {
+    /// For a state of a format that did not record gifts: any user's arrays may have been anybody's until now.
+    pub fn note_unknown_gifts(&mut self) {
+        for uid in Vec::from_iter(self.arrays.usage.users()) {
+            self.arrays.gifts.note(ANYBODY, uid, self.version);
+        }
+    }
+}
+
 /// By taker and giver, the last version at which an array of the giver's left for the taker, perhaps
 /// by way of others. It has at most one entry for each pair of users.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,6 +71,12 @@ impl Holds {
         self.count_of(uid).saturating_sub(ended)
     }
 
+    /// The version at which each batch that has not ended began, and its user.
+    pub fn open(&self) -> impl Iterator<Item = (Version, &User)> {
+        let all = self.users.iter().map(|(&version, user)| (version, user));
+        all.filter(|(version, _)| self.ended.iter().all(|(_, began)| began != version))
+    }
+
     /// Those of [`Self::on`] whose batches have not ended.
     pub fn open_on<'a>(&'a self, array: &'a Array) -> impl Iterator<Item = Version> + 'a {
         let versions = self.on(array).map(|(version, _)| version);

@@ -459,15 +459,19 @@ impl Arrays {
         budget: &StepBudget,
     ) -> Vec<(Version, Payer)> {
         budget.try_spend(4 * self.holds.len() as u64);
-        let kept_through = self.kept_through.filter(|_| !self.released.contains(&array.id));
-        let lapsed = kept_through.into_iter().flat_map(|last| array.epochs_through(last));
-        let lapsed = lapsed.filter(|&epoch| self.absent.may_read(array.id, epoch));
         let mut all = self.known_pins_on(array, pins);
-        all.extend(lapsed.map(|epoch| (epoch.from, ABSENT)));
+        all.extend(self.kept_for_absent(array).map(|epoch| (epoch.from, ABSENT)));
         all
     }
 
-    /// Likewise, without those that silent nodes may have.
+    /// The epochs that the programs of silent nodes may be reading.
+    pub fn kept_for_absent<'a>(&'a self, array: &'a Array) -> impl Iterator<Item = Epoch> + 'a {
+        let kept_through = self.kept_through.filter(|_| !self.released.contains(&array.id));
+        let lapsed = kept_through.into_iter().flat_map(|last| array.epochs_through(last));
+        lapsed.filter(|&epoch| self.absent.may_read(array.id, epoch))
+    }
+
+    /// As [`Self::pins_on`], without those that silent nodes may have.
     fn known_pins_on(&self, array: &Array, pins: &BTreeSet<Pin>) -> Vec<(Version, Payer)> {
         let at = |version, uid| Pin { array: array.id, version: Version(version), uid };
         let reported = pins.range(at(0, 0)..=at(u64::MAX, u32::MAX));

@@ -3,6 +3,7 @@
 use itertools::Itertools;
 use saltpan_proto::directory::{Archival, Remap};
 use saltpan_proto::planted::Bug;
+use saltpan_proto::release::Gate;
 use saltpan_proto::{
     Error, Extent, ExtentId, Incarnation, NodeId, Piece, Result, Selection, Series, TxnId, Version,
 };
@@ -80,6 +81,14 @@ impl Directory {
         } else if array.last_truncation > read_at {
             // Rows that were cut off and have come again carry no sign of that.
             Err(Error::refused(format!("array {name:?} has been shortened; archive it again")))
+        } else if self.membership().format.allows(Gate::ArchivingBesideBatches)
+            && !self.catalog.group_quotas.is_empty()
+            && self.batches.stages_for(array.id)
+        {
+            // The batch has been credited with the flash that it will free, which this would free again.
+            Err(Error::refused(format!(
+                "a batch is writing array {name:?}; archive it once that has ended"
+            )))
         } else {
             Ok(())
         }

@@ -43,8 +43,10 @@ impl Directory {
             }
             Query::Begin(begins) => Answer::Begin(self.begin_all(begins)),
             Query::Pin(query) => Answer::Pin(self.describe_pinned(query)?),
-            // The scheduler answers it.
-            Query::Holds(_) => return Err(Error::unavailable("the leader is changing")),
+            // The scheduler answers these.
+            Query::Holds(_) | Query::HeldForms { .. } => {
+                return Err(Error::unavailable("the leader is changing"));
+            }
             Query::Granted { txn } => self.granted(*txn)?,
             Query::Outcome { txn } => self.outcome(*txn)?,
             Query::BatchUser { txn } => {

@@ -41,9 +41,13 @@ impl Directory {
             (Query::Changed { array, .. } | Query::Written { array, .. }, _) => {
                 self.last_change_of(*array)
             }
-            (Query::Accesses { .. } | Query::Holds(_) | Query::Givers { .. }, _) => {
-                self.names().last_stamp()
-            }
+            (
+                Query::Accesses { .. }
+                | Query::Holds(_)
+                | Query::HeldForms { .. }
+                | Query::Givers { .. },
+                _,
+            ) => self.names().last_stamp(),
             // Any change may be why a shard is garbage, or why locks were not given.
             (_, Ok(answer)) if names_garbage(answer) => self.version,
             // A file that nothing is said to rest on may be replaced.

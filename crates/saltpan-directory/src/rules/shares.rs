@@ -612,6 +612,7 @@ impl Shares<'_> {
                 at_limit: self.limits_reached(uid),
                 external_bytes: total.external_bytes,
                 shared_bytes: total.shared_bytes,
+                keeps_many_versions: self.keeps_many_versions(uid),
             }
         };
         uids.into_iter().map(|uid| (uid, status(uid))).collect()
@@ -712,6 +713,13 @@ impl Shares<'_> {
 
     fn flash_bytes(self) -> u64 {
         self.nodes.flash_bytes / 100 * USERS_FLASH_PERCENT
+    }
+
+    fn keeps_many_versions(self, uid: u32) -> bool {
+        let Cost { flash_bytes, data_bytes, .. } = self.arrays.usage.of(uid, Account::Pins);
+        let exceeds = |bytes: u64, room: u64| bytes > room.max(LEAST_PINNED_BYTES / 2);
+        exceeds(flash_bytes, self.free_flash_bytes())
+            || self.quota(uid).is_some_and(|quota| exceeds(flash_bytes.min(data_bytes), quota))
     }
 
     fn may_pin_more(self, uid: u32) -> bool {

@@ -113,7 +113,8 @@ pub(super) struct Leases {
     overdue_after: Duration,
     /// For the nodes that this leader has heard in their last lease that ended.
     last_words: BTreeMap<NodeId, LastWord>,
-    /// The last pins of the nodes that have lost their leases, for as long as their versions are kept.
+    /// The last pins of the nodes that have lost their leases, for as long as their versions are kept. A node
+    /// that this leader had not heard has no entry.
     lapsed_pins: BTreeMap<NodeId, BTreeSet<(Pin, u32)>>,
     /// By the version of a lapse that has yet to be narrowed, the horizon of the node's last report.
     last_horizons: BTreeMap<Version, Version>,
@@ -153,8 +154,8 @@ impl Leases {
                     let lapse = directory.nodes.lapse(node);
                     let lapse = lapse.filter(|it| it.at.0 > lease.incarnation.0);
                     self.last_horizons.extend(lapse.map(|it| (it.at, report.horizon)));
+                    self.lapsed_pins.entry(node).or_default().extend(lease.pins);
                 }
-                self.lapsed_pins.entry(node).or_default().extend(lease.pins);
             }
             if directory.nodes.is_alive(node, member.incarnation) {
                 let lease = NodeReport {
@@ -454,13 +455,29 @@ impl Leases {
         leases.flat_map(|(&node, lease)| lease.pins.iter().map(move |&(pin, pid)| (node, pin, pid)))
     }
 
-    /// Whether some node has granted this pin. Nothing if one may have done so before the version `since`,
-    /// and has yet to say.
-    pub fn has_granted(&self, pin: Pin, since: Version) -> Option<bool> {
-        let mut all = self.leases.values().map(|it| &it.pins).chain(self.lapsed_pins.values());
-        let is_found = all.any(|it| it.range((pin, 0)..(pin, Pin::UNCHECKED)).next().is_some());
-        let is_recent = |it: &NodeReport| it.report.as_ref().is_some_and(|it| it.horizon >= since);
-        (is_found || self.leases.values().all(is_recent)).then_some(is_found)
+    fn reported_pins(&self) -> impl Iterator<Item = &BTreeSet<(Pin, u32)>> {
+        self.leases.values().map(|it| &it.pins).chain(self.lapsed_pins.values())
+    }
+
+    /// Whether some node has said that it has granted this pin.
+    pub fn has_granted(&self, pin: Pin) -> bool {
+        self.reported_pins().any(|it| it.range((pin, 0)..(pin, Pin::UNCHECKED)).next().is_some())
+    }
+
+    /// All the pins of which that is true.
+    pub fn granted(&self) -> impl Iterator<Item = Pin> {
+        self.reported_pins().flatten().filter(|it| it.1 != Pin::UNCHECKED).map(|it| it.0)
+    }
+
+    /// Whether every node with a lease has reported the pins that it granted before this version.
+    pub fn have_reported(&self, since: Version) -> bool {
+        self.leases.values().all(|it| it.report.as_ref().is_some_and(|it| it.horizon >= since))
+    }
+
+    /// Whether versions are kept for the programs of a node whose pins this leader has never heard.
+    pub fn lacks_absent_pins(&self, directory: &Directory) -> bool {
+        let mut lapses = directory.nodes.lapses();
+        lapses.any(|(node, lapse)| lapse.keeps_versions && !self.lapsed_pins.contains_key(&node))
     }
 
     pub fn count_pins(&self) -> usize {

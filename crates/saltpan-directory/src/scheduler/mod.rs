@@ -6,6 +6,7 @@ mod assignments;
 mod compaction;
 mod dispatcher;
 mod flash_turns;
+mod holders;
 mod holds;
 mod homing;
 mod joining;
@@ -27,14 +28,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use saltpan_proto::directory::{
-    DrainMode, FlashGrant, Heartbeat, HeartbeatReply, Maintenance, Pin,
+    Answer, DrainMode, FlashGrant, Heartbeat, HeartbeatReply, Maintenance, Pin, Query,
 };
 use saltpan_proto::status::DirectoryStatus;
-use saltpan_proto::{ArrayId, Error, NodeId, Reason, Result, Version};
+use saltpan_proto::{ArrayId, NodeId, Result, Version};
 
 pub use self::absences::Absences;
 use self::dispatcher::Dispatcher;
 use self::flash_turns::FlashTurns;
+use self::holders::Holders;
 use self::holds::Holds;
 use self::joining::Joining;
 use self::lapses::Lapses;
@@ -327,30 +329,15 @@ impl Scheduler {
         })
     }
 
-    /// See [`Query::Holds`](saltpan_proto::directory::Query::Holds).
-    pub fn check_holds(&self, directory: &Directory, pin: Pin) -> Result<()> {
-        let (arrays, Pin { array: id, version, uid }) = (&directory.arrays, pin);
-        let array = arrays.get(id).ok_or_else(|| arrays.not_found(id))?;
-        let (since, why) = if version < array.purged_at && arrays.existing(id).is_ok() {
-            (array.purged_at, "its old versions have been purged")
-        } else {
-            let deleted_at =
-                if array.is_deleted() { array.last_overwrite } else { directory.version };
-            (deleted_at.max(array.purged_at), "it has been deleted or replaced")
-        };
-        let name = arrays.name(id);
-        match self.leases.has_granted(pin, since) {
-            Some(true) => Ok(()),
-            Some(false) => Err(Reason::NotHeld.error_of(
-                &name,
-                format!(
-                    "user {uid} may not read array {name:?} at version {version}: {why}, and no \
-                     snapshot or view of this user's holds it; ask its owner for a copy"
-                ),
-            )),
-            None => Err(Error::unavailable(format!(
-                "some node has yet to say who holds array {name:?} at version {version}; try again"
-            ))),
+    /// The answer to a question about who holds a version. Nothing for any other question.
+    pub fn about_holders(&self, directory: &Directory, query: &Query) -> Option<Result<Answer>> {
+        let holders = Holders { directory, leases: &self.leases };
+        match *query {
+            Query::Holds(pin) => Some(holders.check(pin).map(|()| Answer::Holds)),
+            Query::HeldForms { since, after } => {
+                Some(holders.forms(since, after).map(Answer::HeldForms))
+            }
+            _ => None,
         }
     }
 

@@ -25,6 +25,7 @@ use self::grid::Grid;
 use self::json::{Fields, NotFinite};
 use self::tree::{Folder, folders};
 use self::unpacking::{UNPACKED_BYTES, Unpacker};
+use crate::audience::Audience;
 use crate::axes::Axes;
 use crate::axes::last_part;
 use crate::classic::LEFT_OUT;
@@ -72,6 +73,7 @@ pub enum ZarrEntry {
 /// One chunk of an array.
 pub struct ZarrChunk {
     array: ArrayId,
+    audience: Arc<Audience>,
     index: Index,
     unpacker: Option<Arc<Unpacker>>,
     value_bytes: usize,
@@ -86,6 +88,7 @@ pub struct ZarrStore {
     changes: Vec<(ArrayId, Version)>,
     subject: Subject,
     pin: SharedPin,
+    pool: Pool,
 }
 
 /// The array or group that had a store's name.
@@ -109,6 +112,14 @@ impl Subject {
         let now = match self.placed.usurper(self.id, (earlier.id, earlier.placed.access)) {
             Some(Usurper::Owner(uid)) => format!("user {uid}'s"),
             Some(Usurper::Mover(uid)) => format!("what user {uid} has moved there"),
+            None if self.id == earlier.id => return Ok(()),
+            // A replacement forgets who has moved the array that it replaces.
+            None if !Audience::default()
+                .with_users_of(earlier.placed.access)
+                .may_read(self.placed.access) =>
+            {
+                "something less open".to_owned()
+            }
             None => return Ok(()),
         };
         Err(Error::not_found(format!(
@@ -127,10 +138,13 @@ struct Contents {
     /// Each with the format that lacks it, unless all do.
     left_out: Vec<(String, Option<ZarrFormat>)>,
     renamed: Vec<String>,
+    /// That of each group.
+    audiences: Vec<Arc<Audience>>,
 }
 
 struct Served {
     array: ArrayId,
+    audience: Arc<Audience>,
     grid: Grid,
     unpacker: Option<Arc<Unpacker>>,
 }
@@ -160,6 +174,7 @@ impl ZarrStore {
             changes: changes.collect(),
             subject: Subject::of(&listing, name)?,
             pin: pin.into(),
+            pool: pool.clone(),
         })
     }
 
@@ -176,7 +191,11 @@ impl ZarrStore {
     /// Takes over the pin of a store that was opened since, if every key of it has the same bytes. Otherwise
     /// it gives that back.
     pub fn absorb(&self, newer: Self) -> Option<Self> {
-        if self.changes != newer.changes || self.contents.documents != newer.contents.documents {
+        let (own, other) = (&self.contents, &newer.contents);
+        if self.changes != newer.changes
+            || own.documents != other.documents
+            || own.audiences != other.audiences
+        {
             return Some(newer);
         }
         self.pin.renew(newer.pin);
@@ -207,11 +226,12 @@ impl ZarrStore {
             return ZarrEntry::Absent;
         }
         let chunk = key.match_indices('/').find_map(|(slash, _)| {
-            let Served { array, grid, unpacker } = arrays.get(&key[..slash])?;
+            let Served { array, audience, grid, unpacker } = arrays.get(&key[..slash])?;
             let (index, bytes) =
                 formats.iter().find_map(|&it| grid.range(&key[slash + 1..], it))?;
             let (value_bytes, bytes) = (bytes as usize, grid.chunk_bytes() as usize);
-            Some(ZarrChunk { array: *array, index, unpacker: unpacker.clone(), value_bytes, bytes })
+            let (audience, unpacker) = (Arc::clone(audience), unpacker.clone());
+            Some(ZarrChunk { array: *array, audience, index, unpacker, value_bytes, bytes })
         });
         chunk.map_or(ZarrEntry::Unknown, ZarrEntry::Chunk)
     }
@@ -224,6 +244,7 @@ impl ZarrStore {
         let pin = self.pin.get();
         let read = pin.read(vec![(chunk.array, chunk.index)]);
         let read = read.and_then(|txn| {
+            self.check_may_lend(chunk.array, pin.version(), &chunk.audience)?;
             let Some(unpacker) = chunk.unpacker else { return txn.read_into(0, 0, values) };
             let (mut stored, item_bytes) = (Vec::new(), unpacker.stored_bytes());
             let pieces = values.chunks_mut(PACKED_PIECE_BYTES / item_bytes * UNPACKED_BYTES);
@@ -243,6 +264,18 @@ impl ZarrStore {
             }
         })
     }
+
+    /// An owner may read what they have closed or purged, but that right is not lent.
+    fn check_may_lend(&self, array: ArrayId, version: Version, audience: &Audience) -> Result<()> {
+        // The first guard closes every array that has been replaced, and the pin outlasts that.
+        let mut guards = self.pool.accesses(&[array], version, true)?.into_iter().flatten().skip(1);
+        if guards.all(|it| it.mode & 0o444 != 0 && audience.may_read(it)) {
+            return Ok(());
+        }
+        Err(Error::permission_denied(
+            "this version of the array has been closed or purged; ask `latest`",
+        ))
+    }
 }
 
 impl Contents {
@@ -250,7 +283,8 @@ impl Contents {
         let left_out = withheld.into_iter().map(|it| (it, None)).collect();
         let mut contents = Self { formats: options.formats.clone(), left_out, ..Self::default() };
         let (mut documents, mut root) = (Documents::new(&options.formats), Fields::new());
-        for Folder { path, group, arrays, .. } in folders {
+        for Folder { path, group, arrays, audience, .. } in folders {
+            let audience = Arc::new(audience.clone());
             contents.children.insert(path.clone(), Vec::new());
             let stored = group.map_or("", |it| &it.attrs);
             let attributes = json::attributes(stored, NotFinite::Bare).unwrap_or_else(|| {
@@ -269,10 +303,13 @@ impl Contents {
             let mut axes = Axes::among(arrays.iter().map(|(_, it)| &it.spec));
             for (path, array) in arrays {
                 let dims = axes.of(&array.spec).into_iter().map(|(dim, _)| dim).collect();
-                if let Err(why) = contents.add_array(&mut documents, path, array, dims, options) {
+                if let Err(why) =
+                    contents.add_array(&mut documents, (path, &audience), array, dims, options)
+                {
                     contents.left_out.push((format!("{path} ({why})"), None));
                 }
             }
+            contents.audiences.push(audience);
         }
         let root_in = |format| {
             let lacked =
@@ -290,7 +327,7 @@ impl Contents {
     fn add_array(
         &mut self,
         documents: &mut Documents<'_>,
-        path: &str,
+        (path, audience): (&str, &Arc<Audience>),
         ArrayInfo { id, spec: stored, .. }: &ArrayInfo,
         dims: Vec<String>,
         options: &ZarrOptions,
@@ -318,8 +355,8 @@ impl Contents {
             }
             [(why, _), ..] => return Err(why),
         }
-        self.arrays
-            .insert(path.into(), Served { array: *id, grid, unpacker: unpacker.map(Arc::new) });
+        let (audience, unpacker) = (Arc::clone(audience), unpacker.map(Arc::new));
+        self.arrays.insert(path.into(), Served { array: *id, audience, grid, unpacker });
         self.add_child(path, &spec.name);
         Ok(())
     }

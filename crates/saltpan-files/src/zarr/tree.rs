@@ -4,10 +4,11 @@ use std::collections::{HashMap, HashSet};
 
 use saltpan_client::{ArrayInfo, Error, GroupInfo, Listing, Result};
 
+use super::Subject;
 use super::documents::NAMES;
+use crate::audience::Audience;
 use crate::axes::last_part;
 use crate::members::{Lengths, Members, Readers, check_is_dataset};
-use crate::movers::Movers;
 use crate::paths::{join, parent};
 
 /// A group of the store.
@@ -18,6 +19,8 @@ pub(super) struct Folder<'a> {
     pub(super) group: Option<&'a GroupInfo>,
     /// Each with its path, in the dataset's order.
     pub(super) arrays: Vec<(String, &'a ArrayInfo)>,
+    /// Those who may use it, or a group between it and the root.
+    pub(super) audience: Audience,
     /// The arrays that a holder of the token may not have, each with the reason.
     pub(super) withheld: Vec<String>,
 }
@@ -39,12 +42,13 @@ pub(super) fn folders<'a>(
     let (mut arrays_in, mut groups_in) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
     tree.arrays.iter().for_each(|it| arrays_in.entry(parent(&it.spec.name)).or_default().push(it));
     tree.groups.iter().for_each(|it| groups_in.entry(parent(&it.name)).or_default().push(it));
-    let (mut waiting, mut folders) = (vec![(String::new(), root)], Vec::new());
-    let movers = Movers::of(tree);
-    while let Some((path, Members { group, mut arrays, withheld })) = waiting.pop() {
+    let (mut waiting, mut folders) = (vec![(String::new(), root, Audience::default())], Vec::new());
+    let served = Subject::of(tree, name)?.placed;
+    while let Some((path, Members { group, mut arrays, withheld }, above)) = waiting.pop() {
+        let audience = group.iter().fold(above, |all, it| all.with_users_of(it.access));
         let mut withheld = Vec::from_iter(withheld.into_iter().map(|it| {
             let name = &it.spec.name;
-            format!("{name} (it lies outside, and is closed to some who may change what names it, or have moved either)")
+            format!("{name} (it lies outside, and is closed to some who may use the served group, or change what names it)")
         }));
         let groups = group.and_then(|it| groups_in.remove(it.name.as_str())).unwrap_or_default();
         if let Some(group) = group.filter(|_| !path.is_empty()) {
@@ -52,11 +56,15 @@ pub(super) fn folders<'a>(
             check_is_dataset(group, owners.chain(groups.iter().map(|it| it.access.owner)))?;
         }
         arrays.retain(|array| {
-            let Some(uid) = movers.array(array).stranger() else { return true };
-            let name = &array.spec.name;
-            withheld.push(format!(
-                "{name} (user {uid} moved it there, and may not read it; to serve it, `saltpan mv` it away and back)"
-            ));
+            let why = match served.stranger_to(array.access) {
+                _ if !audience.may_read(array.access) => "it is less open than its group; \
+                    `saltpan chmod` one of them, or serve it by its own name".to_owned(),
+                Some(uid) => format!(
+                    "user {uid} moved it there, and may not read it; to serve it, `saltpan mv` {name} away and back"
+                ),
+                None => return true,
+            };
+            withheld.push(format!("{} ({why})", array.spec.name));
             false
         });
         if let (None, [why]) = (group, &withheld[..]) {
@@ -68,10 +76,11 @@ pub(super) fn folders<'a>(
         for (group, path) in groups.into_iter().zip(paths.by_ref()) {
             let mut arrays = arrays_in.remove(group.name.as_str()).unwrap_or_default();
             arrays.sort_by_key(|it| it.position);
-            waiting.push((path, Members { group: Some(group), arrays, withheld: Vec::new() }));
+            let members = Members { group: Some(group), arrays, withheld: Vec::new() };
+            waiting.push((path, members, audience.clone()));
         }
         let arrays = paths.zip(arrays).collect();
-        folders.push(Folder { path, group, arrays, withheld });
+        folders.push(Folder { path, group, arrays, audience, withheld });
     }
     Ok(folders)
 }

@@ -50,6 +50,7 @@ pub(super) fn is_lookup(call: &Call) -> bool {
             | Call::Accesses { .. }
             | Call::Purged { .. }
             | Call::Givers
+            | Call::HeldForms { .. }
             | Call::ExternalMask { .. }
             | Call::Histories { .. }
             | Call::Receipts(_)
@@ -279,6 +280,9 @@ async fn ask_engine(session: Arc<Session>, call: Call, steps: OwnSteps) -> Resul
         Call::Receipts(query) => engine.receipts(user, query).await.map(Reply::Receipts),
         Call::DayOld => engine.day_old_version().await.map(Reply::DayOld),
         Call::Schedules { after } => engine.schedules(after).await.map(Reply::Schedules),
+        Call::HeldForms { since, after } => {
+            engine.held_forms(since, after).await.map(Reply::HeldForms)
+        }
         Call::Givers => engine.givers(user.uid).await.map(Reply::Givers),
         Call::Purged { snapshot, after } => engine.purged(snapshot, after).await.map(Reply::Purged),
         Call::Jobs { name } => {

@@ -51,7 +51,7 @@ impl OwnSteps {
             | Array { .. } | Arrays(_) | Group { .. } | Histories { .. } | Receipts(_) | DayOld
             // These do not depend on any array's bytes or length.
             | Hello { .. } | Ticket | Outcome { .. } | Snapshots { .. } | Schedules { .. }
-            | Accesses { .. } | Purged { .. } | Givers | Doubts { .. } | FindDependent { .. }
+            | Accesses { .. } | Purged { .. } | Givers | HeldForms { .. } | Doubts { .. } | FindDependent { .. }
             | Team(_) | TeamTable(_) | Jobs { .. } | Account | ClaimHeap(_) | ReserveCopies { .. }
             | CheckDiallable | CheckService | AwaitService | Status | Locks { .. } | Drain { .. }
             | Undrain { .. } | Hold { .. } | AcceptRebuild { .. } | Resume(_) | MoveNode { .. }

@@ -30,8 +30,8 @@ pub use joint::{
 pub use membership::{DrainMode, Member, Membership, NodeState, ProgramsOnly};
 pub use numbering::Numbering;
 pub use query::{
-    Answer, BeginQuery, Begun, LossCursor, MapChanges, MapPage, PageMosaic, PartSources, PinQuery,
-    Query, SeriesVerdict, StoreVerdict, Verdict,
+    Answer, BeginQuery, Begun, HeldForm, LossCursor, MapChanges, MapPage, PageMosaic, PartSources,
+    PinQuery, Query, SeriesVerdict, StoreVerdict, Verdict,
 };
 pub use rings::{Home, RINGS, Rings};
 pub use slowness::{Finding, PeerReport, Slowness};

@@ -73,7 +73,8 @@ pub enum Query {
     Bloated { user: User, coding: Coding },
     /// For each array or group, all the permissions that a user must pass to read it at this version.
     /// The first are those that it has now, which admit only its last owner if it is a deleted array. The
-    /// second are its own, or its last. There are none if nothing of it is kept.
+    /// second are its own, or its last. There are none if nothing of it is kept. A purged version has
+    /// one with the mode 0.
     /// Unless that version `is_kept`, as by a snapshot, only what exists, or is in some snapshot, counts.
     Accesses { arrays: Vec<ArrayId>, version: Version, is_kept: bool },
     /// The next few names of arrays that were purged from a snapshot, scratch arrays apart. None at the end.
@@ -127,6 +128,10 @@ pub enum Query {
     NeededFrom(BTreeSet<NodeId>),
     /// The chunks that are [judged](super::Command::JudgeChunk) bad, each as some bytes of an extent.
     BadChunks,
+    /// The next few deleted arrays that others than their owners can still read by a pin or a batch, from
+    /// `after` this array and holder. None at the end. Only the leader can answer, and it is `Unavailable`
+    /// until all nodes have reported `since` that version.
+    HeldForms { since: Version, after: Option<(ArrayId, Option<u32>)> },
 }
 
 /// The answer to a [`Query`].
@@ -186,6 +191,22 @@ pub enum Answer {
     DayOld(Version),
     NeededFrom(Option<String>),
     BadChunks(Vec<(Extent, Range<u64>)>),
+    HeldForms(Vec<HeldForm>),
+}
+
+/// A deleted array, which may be an earlier form of one that exists, and a user who can still read it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldForm {
+    pub array: ArrayId,
+    /// One by which a purge finds it.
+    pub name: String,
+    /// The group that it was in, if that is known.
+    pub group: Option<ArrayId>,
+    pub owner: u32,
+    /// None for whoever has programs on a node that is away, and that the leader has not heard.
+    pub holder: Option<u32>,
+    /// The oldest that they hold.
+    pub version: Version,
 }
 
 /// Resolves one transaction's ranges at one version. Checks permissions, and gives `RangeLost` if
