@@ -156,13 +156,18 @@ class StandIns:
         self._pids |= {node["id"]: node["pid"] for node in self.status()["nodes"] if node["pid"]}
 
     def mark_archives(self, *options: object) -> None:
-        """Make the pool's folder in each archive that these options of `up` name."""
+        """Make the pool's folder in each archive that these options of `up` name.
+
+        As the runbook says, one that others may write is made sticky.
+        """
         for flag, value in itertools.pairwise(map(str, options)):
             root = value.partition("=file://")[2] if flag == "--archive" else ""
             # An archive that is away, or cannot be written, stays unmarked.
             with contextlib.suppress(OSError):
                 if root:
                     Path(root, f".saltpan-{self.connect().id}").mkdir(0o700)
+                    if (mode := os.stat(root).st_mode) & 0o022:
+                        os.chmod(root, mode | 0o1000)
 
     def status(self) -> dict[str, Any]:
         """What `saltpan status --json` prints."""
