@@ -31,6 +31,7 @@ from saltpan.housekeeping._records import (
     SavedGroup,
     groups_above,
     is_under,
+    parent_of,
 )
 from saltpan.housekeeping._rights import User
 from saltpan.pool import Pool
@@ -106,6 +107,7 @@ def back_up(
         source = FromSnapshot(pool, fixed)
         if snapshot is not None:
             present = live.arrays if live else {}
+            closed |= _passed_over(fixed, live, name) if live else {}
             saved, given_arrays, deleted = _copy_rights.as_closed_as_now(source, saved, present)
             every, given_groups, _ = _copy_rights.as_closed_as_now(source, ancestors | groups, {})
             groups, ancestors = ({at: every[at] for at in it} for it in (groups, ancestors))
@@ -201,6 +203,17 @@ def _warn_of_clones(arrays: list[Array]) -> None:
             f"restoring them takes {size} more flash and quota than they do now",
             stacklevel=3,
         )
+
+
+def _passed_over(fixed: Snapshot, live: Live, name: str) -> dict[str, bool]:
+    """The arrays of a snapshot's groups that were closed to its maker, and which are scratch."""
+
+    def was_there(array: _native.ArrayInfo) -> bool:
+        then, now = (it.groups.get(parent_of(array.name)) for it in (fixed, live))
+        return bool(then and now and then.id == now.id) and array.placement[0] <= fixed.version
+
+    lacking = (it for at, it in live.arrays.items() if is_under(at, name) and at not in fixed)
+    return {it.name: it.scratch for it in lacking if was_there(it)}
 
 
 def _live(pool: Pool, name: str) -> Live | None:

@@ -74,18 +74,22 @@ def restore_backup(
         keep_modes=keep_modes,
         author=author,
     )
-    if to is None:
-        is_trusted = {os.geteuid(), uid} <= operators
-        _job_names.mark(
-            pool, manifest.jobs, None if is_trusted else author.uid if author else os.geteuid()
-        )
-    return restore.run()
+
+    def mark_jobs(owners: set[int]) -> None:
+        """A part of a backup concerns only the jobs of those whose arrays it has."""
+        users = owners if prefix else None
+        if not {os.geteuid(), uid} <= operators:
+            users = {author.uid if author else os.geteuid()}
+        _job_names.mark(pool, manifest.jobs if to is None else (), users)
+
+    return restore.run(once_checked=mark_jobs)
 
 
 class _FromBackup:
     """A `Source`, whose files must belong to the user `uid`."""
 
     is_in_pool = False
+    maker: int | None = None
 
     def __init__(
         self,

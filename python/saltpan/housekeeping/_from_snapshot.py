@@ -1,13 +1,14 @@
 """Restoring from a named snapshot, whose flash the new arrays share."""
 
+import contextlib
 import math
 import warnings
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from itertools import pairwise
 
 import numpy as np
 
-from saltpan import _inheritance, _memory
+from saltpan import _access, _inheritance, _memory
 from saltpan._indexing import slabs
 from saltpan.array import Array
 from saltpan.errors import RangeLost
@@ -27,6 +28,7 @@ from saltpan.pool import Pool
 from saltpan.snapshot import Snapshot
 
 _COPIED_BYTES = 4 << 20
+_CHECKED_BYTES = 256 << 20
 _PARTS = 16
 _CHARGE_PAUSES_S = (0.1, 0.2, 0.5, 1, 2, 2)
 """Together they outlast the lease of a silent node, which holds a collection up."""
@@ -105,6 +107,9 @@ class FromSnapshot:
             at: SavedGroup.in_snapshot(it, fixed) for at, it in fixed._ancestors.items()
         }
         self.label_digests: Mapping[str, Digest] = {}
+        owners = dict(pool._connection().snapshot_owners()) if fixed.name else {}
+        maker = owners.get(fixed.name or "")
+        self.maker = None if maker is None or maker in _access.operators(pool) else maker
         self.lost: list[str] = []
         self._tables = _inheritance.Tables(pool)
 
@@ -115,6 +120,8 @@ class FromSnapshot:
         try:
             if old.scratch or target in pool:
                 _check_not_lost(copy, target)
+            if old.external_bytes and target in pool:
+                _check_files(pool, old, target)
         except RangeLost:
             # One lost node does this to a scratch array, which can be computed again.
             if not old.scratch or (target in pool and not pool.open(target).scratch):
@@ -152,9 +159,24 @@ class FromSnapshot:
 
 def _check_not_lost(copy: Array, name: str) -> None:
     """A reflink shares its source's losses, and must not take the place of sound bytes."""
+    with _refusing_losses(name), copy.read().copying():
+        pass
+
+
+def _check_files(pool: Pool, old: Array, name: str) -> None:
+    """The directory knows nothing of files. Fetch the parts that the live array does not share."""
+    with _refusing_losses(name), old.read().copying() as reading:
+        pair = (old._id, old.version or 0), (pool.open(name)._id, pool._connection().version())
+        for start in range(0, old.nbytes, _CHECKED_BYTES):
+            stop = min(start + _CHECKED_BYTES, old.nbytes)
+            if not pool._connection().is_shared(pair, start, stop):
+                reading._opened().native.stage(0, (start, stop), True)
+
+
+@contextlib.contextmanager
+def _refusing_losses(name: str) -> Iterator[None]:
     try:
-        with copy.read().copying():
-            pass
+        yield
     except RangeLost as error:
         raise RangeLost(
             f"the snapshot has lost bytes of {name!r}, so nothing was changed; "

@@ -8,7 +8,7 @@ import contextlib
 import os
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 
 from saltpan import _access
 from saltpan._revision import Revision
@@ -37,12 +37,12 @@ def take(pool: Pool) -> list[str]:
     return names
 
 
-def mark(pool: Pool, names: Iterable[str], only_of: int | None) -> None:
-    """Leave a marker under each name that is free. With `only_of`, just for that user's jobs."""
+def mark(pool: Pool, names: Iterable[str], only_of: Container[int] | None) -> None:
+    """Leave a marker under each name that is free. With `only_of`, just for those users' jobs."""
     by_user = defaultdict[int, list[str]](list)
     for found in filter(None, map(_RECORD.fullmatch, names)):
-        if only_of in (None, uid := int(found[1])):
-            by_user[uid].append(found[0])
+        if only_of is None or int(found[1]) in only_of:
+            by_user[int(found[1])].append(found[0])
     for uid, own in by_user.items():
         live = Live(pool, f".jobs-{uid}")
         free = [

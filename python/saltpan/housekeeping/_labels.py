@@ -1,14 +1,17 @@
 """Keeps a restore, and the regions that are written after it, from changing labels.
 
 A variable's labels are the coordinates that xarray gives it: those named like its dimensions, those
-that it lists, and those that anything in its group lists, if it has all their dimensions. One
-that is restored also needs all else that it names by the CF conventions, such as bounds.
+that it lists, and those that anything in its group lists, if it has all their dimensions. So are
+the counts or the index of a ragged array, and all else that these name by the CF conventions, such
+as bounds. That holds alike for a variable that is restored, and for one that stays.
 """
 
+import contextlib
+import posixpath
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from functools import cache, partial
-from itertools import zip_longest
+from itertools import chain, takewhile, zip_longest
 from typing import Any
 
 from saltpan import _cf, _native
@@ -44,22 +47,27 @@ class _Tree:
     def find(self, label: str, name: str) -> str | None:
         """The nearest array called `label` that the array `name` sees.
 
-        Anyone can add to a folder, so from one outwards it sees only its own owner's.
+        A label may be a path, from the array's group or from the top of its file. Anyone can add
+        to a folder, so from one outwards it sees only its own owner's.
         """
         is_open = False
         for home in ancestors_of(name):
             is_open |= home in self.folders
-            found = self.arrays.get(f"{home}/{label}")
-            if found is not None and (not is_open or found.owner == self.arrays[name].owner):
-                return f"{home}/{label}"
+            found = self.arrays.get(path := posixpath.normpath(f"{home}/{label}"))
+            is_exposed = is_open or parent_of(path) in self.folders
+            if found is not None and (not is_exposed or found.owner == self.arrays[name].owner):
+                return path
         return None
 
 
 class _Labels:
     """The names of each array's labels in a tree."""
 
-    def __init__(self, tree: _Tree, listed_by: Callable[[str], list[str]]) -> None:
-        self._tree, self._listed_by = tree, cache(listed_by)
+    def __init__(self, tree: _Tree, texts_of: Callable[[str], list[str]]) -> None:
+        """`texts_of` gives the encoded attributes that count for an array or a group."""
+        self._tree, self._texts_of = tree, texts_of
+        self._listed_by = cache(lambda name: [*chain(*map(listed_coordinates, texts_of(name)))])
+        self._pointers_of = cache(self._find_pointers)
         self._peers: dict[tuple[str, int | None], list[str]] = {}
         self._coordinates: dict[tuple[str, int | None], dict[str, set[str]]] = {}
         for name in tree.arrays:
@@ -69,10 +77,32 @@ class _Labels:
         """Sorted, so that an error names the same one each time."""
         own, dims = leaf_of(name), {*(self._tree.arrays[name].dims or ())}
         coordinates = self._coordinates_of(self._party(name))
-        labels = dims | {*self._listed_by(name)}
-        if own not in coordinates and own not in dims:
+        labels = {*self._listed_by(name)}
+        is_variable = own not in coordinates and own not in dims
+        for pointer, samples, instances in self._pointers_of(self._party(name)):
+            if samples and samples <= dims:
+                labels, dims = labels | {pointer}, dims | instances
+        labels |= dims
+        if is_variable:
             labels |= {label for label, along in coordinates.items() if along <= dims}
         return sorted(labels - {own})
+
+    def _find_pointers(self, party: tuple[str, int | None]) -> list[tuple[str, set[str], set[str]]]:
+        """Each that gives samples to instances, such as stations, with the dimensions of both."""
+        found = []
+        for name in self._peers[party]:
+            texts = (
+                it
+                for it in self._texts_of(name)
+                if any(map(it.__contains__, _cf.HOLDING_POSITIONS))
+            )
+            for attrs in map(decoded, texts):
+                along = {*(self._tree.arrays[name].dims or ())}
+                counted = {*map(leaf_of, _cf.named(attrs, ["sample_dimension"]))}
+                indexed = {*map(leaf_of, _cf.named(attrs, ["instance_dimension", "compress"]))}
+                if counted or indexed:
+                    found.append((leaf_of(name), counted or along, indexed or along))
+        return found
 
     def _party(self, name: str) -> tuple[str, int | None]:
         home = parent_of(name)
@@ -113,8 +143,9 @@ class Relabelling:
         self._then = _Tree(source.arrays, source.ancestors | source.groups)
         self._now = _Tree(live.arrays, live.groups)
         self._after = _Tree({**live.arrays, **copies}, {**groups, **live.groups})
-        self._labels = _Labels(self._after, partial(_listed_by, wanted, live))
-        self._compared: dict[tuple[str, str], bool] = {}
+        self._live_attrs = cache(live.attrs)
+        self._labels = _Labels(self._after, partial(_texts_of, wanted, live, self._live_attrs))
+        self._compared: dict[tuple[str, str], bool | None] = {}
         self._unsaved: set[str] = set()
 
     def check(self) -> list[_native.ArrayInfo]:
@@ -122,26 +153,36 @@ class Relabelling:
 
         Returns the live coordinates that were compared, which must not change before the commit.
         """
-        for name in _seeing(self._staying, self._restored):
-            for label in self._labels.of(name):
-                self._check_staying(name, label)
-        for name in _seeing(self._restored, self._staying):
-            for label in self._all_labels(name):
+        for name in sorted({*_seeing(self._staying, self._restored), *self._naming_paths()}):
+            coordinates = self._labels.of(name)
+            for label in _with_all_named(coordinates, self._now, name, self._live_attrs):
+                # A term of a formula may be a field, which can go back by itself.
+                self._check_staying(name, label, may_go_back=label not in coordinates)
+        naming_paths = (at for at, it in self._restored.items() if _names_a_path(it.attrs))
+        for name in sorted({*_seeing(self._restored, self._staying), *naming_paths}):
+            old_name, coordinates = self._restored[name].name, self._labels.of(name)
+            for label in _with_all_named(coordinates, self._then, old_name, self._saved_attrs):
                 self._check_restored(name, label)
         if self._unsaved:
             self._check_unsaved()
         relied_on = {now for _, now in self._compared} | self._unsaved
         return [self._live.arrays[name] for name in sorted(relied_on)]
 
-    def _all_labels(self, name: str) -> list[str]:
-        """Of a restored array: also its grid mapping, its coordinates' bounds, and the like."""
-        saved = self._restored[name]
-        labels = [*self._labels.of(name), *_cf.named(decoded(saved.attrs))]
-        for label in labels:  # It grows.
-            if then := self._then.find(label, saved.name):
-                named = _cf.named(decoded(self._source.arrays[then].attrs))
-                labels += sorted({*named} - {*labels})
-        return labels
+    def _saved_attrs(self, name: str) -> str:
+        return self._source.arrays[name].attrs
+
+    def _naming_paths(self) -> set[str]:
+        """The arrays that stay and name a label by its path, in the datasets that get arrays."""
+
+        def top(name: str) -> str:
+            inside = takewhile(lambda it: it not in self._now.folders, ancestors_of(name))
+            return min(inside, key=len, default="")
+
+        tops = {*map(top, self._restored)} & {*map(top, self._staying)} - {""}
+        listed = (
+            it for name in tops for it in self._pool._connection().list_tree(name, True).arrays
+        )
+        return {it.name for it in listed if _names_a_path(it.attrs)}.intersection(self._staying)
 
     def _check_unsaved(self) -> None:
         """Labels that were not saved must be older than the save, and have its digests."""
@@ -160,14 +201,17 @@ class Relabelling:
             if not (name in digests and digests[name].matches(self._pool, name)):
                 raise _unsaved(name, "the backup has no checksum that matches it")
 
-    def _check_staying(self, name: str, label: str) -> None:
+    def _check_staying(self, name: str, label: str, *, may_go_back: bool) -> None:
         old, new = self._now.find(label, name), self._after.find(label, name)
         if old is None or new is None or new not in self._restored:
             return
         saved, arrays = self._restored[new], self._live.arrays
         # One that is restored in a nearer group hides one that was inherited.
         is_used = old == new or {*arrays[old].shape} <= {*arrays[name].shape}
-        if is_used and self._differs(saved, old) and (old == new or not self._had(name, new)):
+        # A restore is the remedy for labels that are lost.
+        if not (is_used and self._differs(saved, old, if_lost=False)):
+            return
+        if not ((may_go_back or old != new) and self._had(name, label, new)):
             raise ValueError(
                 f"{name!r} is newer, and restoring {new!r} would relabel it; "
                 "move it or delete it first, or restore under a new name with `--to`"
@@ -185,11 +229,24 @@ class Relabelling:
             self._unsaved.add(now)
         if then is None or then == saved.name:
             return
-        if self._differs(self._source.arrays[then], now):
+        if (differs := self._differs(self._source.arrays[then], now, if_lost=None)) is None:
+            self._check_is_unchanged(self._source.arrays[then], now)
+        elif differs:
             raise ValueError(
                 f"{now!r} has other labels than {saved.name!r} had; restore the whole "
                 "dataset, or restore under a name outside it with `--to`"
             )
+
+    def _check_is_unchanged(self, saved: SavedArray, name: str) -> None:
+        """Labels that cannot be read now may read again, when their nodes or files return."""
+        live, since = self._live.arrays[name], self._source.version
+        with contextlib.suppress(Conflict):
+            if saved.id == live.id and since is not None:
+                return _label_digests.check_only_appended_to(self._pool, [live], since)
+        raise ValueError(
+            f"the coordinate {name!r} cannot be read, and has been changed since it was saved; "
+            "restore the whole dataset, or restore under a name outside it with `--to`"
+        )
 
     def _may_have_had(self, old_name: str, name: str, coordinate: str) -> bool:
         """Whether a variable could have had such a coordinate, though its save has none.
@@ -199,12 +256,14 @@ class Relabelling:
         home = parent_of(coordinate)
         pairs = zip_longest(ancestors_of(old_name), ancestors_of(name))
         homes = [old for old, new in pairs if old and home in (old, new)]
-        omitted = self._source.omitted
+        # A snapshot passes over what its maker may not read, and does not say so.
+        is_seen = self._source.maker in (None, self._live.arrays[coordinate].owner)
+        omitted = self._source.omitted if is_seen else None
         return any(
             each is None or each.uncertain for each in map(self._source.groups.get, homes)
         ) or any(omitted is None or f"{each}/{leaf_of(coordinate)}" in omitted for each in homes)
 
-    def _had(self, name: str, coordinate: str) -> bool:
+    def _had(self, name: str, label: str, coordinate: str) -> bool:
         """Whether a live variable was saved with a coordinate that gets its old name back.
 
         A restore gives new ids, and an older backup has none, so the same contents count too.
@@ -212,7 +271,7 @@ class Relabelling:
         saved, info = self._source.arrays.get(name), self._live.arrays[name]
         if saved is None or self._restored[coordinate].name != coordinate:
             return False
-        if self._then.find(leaf_of(coordinate), name) != coordinate:
+        if self._then.find(label, name) != coordinate:
             return False
         try:
             return saved.id == info.id or (
@@ -221,16 +280,18 @@ class Relabelling:
         except (NotFound, PermissionDenied, RangeLost):
             return False
 
-    def _differs(self, saved: SavedArray, name: str) -> bool:
+    def _differs(self, saved: SavedArray, name: str, *, if_lost: bool | None) -> bool | None:
         """Labels that the caller may not read count as other ones."""
         if (key := (saved.name, name)) not in self._compared:
             try:
                 self._compared[key] = self._has_other_values(saved, self._live.arrays[name])
             except PermissionDenied:
                 self._compared[key] = True
-            except (NotFound, RangeLost):
-                self._compared[key] = False  # A restore is the remedy for labels that are gone.
-        return self._compared[key]
+            except NotFound:
+                self._compared[key] = False
+            except RangeLost:
+                self._compared[key] = None
+        return if_lost if self._compared[key] is None else self._compared[key]
 
     def _has_other_values(self, saved: SavedArray, info: _native.ArrayInfo) -> bool:
         """The rows that both have count, since a truncation can make their lengths agree."""
@@ -261,21 +322,41 @@ def outside(saved: Mapping[str, Saved], live: Live) -> list[_native.ArrayInfo]:
     arrays = {at: it for at, it in saved.items() if isinstance(it, SavedArray)}
     others = live.arrays.keys() - saved.keys()
     tree = _Tree({**live.arrays, **arrays}, live.groups)
-    labels = _Labels(tree, partial(_listed_by, saved, live))
+    labels = _Labels(tree, partial(_texts_of, saved, live, cache(live.attrs)))
     found = {
         tree.find(label, name)
-        for name in _seeing(arrays, others)
+        for name in {
+            *_seeing(arrays, others),
+            *(at for at, it in arrays.items() if _names_a_path(it.attrs)),
+        }
         for label in (*labels.of(name), *_cf.named(decoded(arrays[name].attrs)))
     }
     return [live.arrays[name] for name in sorted(others) if name in found]
 
 
-def _listed_by(saved: Mapping[str, Saved], live: Live, name: str) -> list[str]:
-    """A saved array's list of coordinates replaces the live one, and a saved group's adds to it."""
-    listed = listed_coordinates(saved[name].attrs) if name in saved else []
+def _texts_of(
+    saved: Mapping[str, Saved], live: Live, live_attrs: Callable[[str], str], name: str
+) -> list[str]:
+    """A saved array's attributes replace the live ones, and a saved group's add to them."""
+    texts = [saved[name].attrs] if name in saved else []
     if name in live.nodes and not isinstance(saved.get(name), SavedArray):
-        listed += listed_coordinates(live.attrs(name))
-    return listed
+        texts.append(live_attrs(name))
+    return texts
+
+
+def _with_all_named(
+    coordinates: Iterable[str], tree: _Tree, name: str, attrs_of: Callable[[str], str]
+) -> list[str]:
+    """An array's coordinates, with its grid mapping, their bounds, and the like."""
+    labels = [*dict.fromkeys([*coordinates, *_cf.named(decoded(attrs_of(name)))])]
+    for label in labels:  # It grows.
+        if found := tree.find(label, name):
+            labels += sorted({*_cf.named(decoded(attrs_of(found)))} - {*labels})
+    return [label for label in labels if tree.find(label, name) != name]
+
+
+def _names_a_path(attrs: str) -> bool:
+    return "/" in attrs and any("/" in label for label in _cf.named(decoded(attrs)))
 
 
 def _unsaved(coordinate: str, problem: str) -> ValueError:

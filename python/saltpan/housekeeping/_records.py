@@ -97,6 +97,8 @@ class Source(Protocol):
     """The groups above those, and above its arrays, if it recorded them. Without attributes."""
     omitted: Collection[str] | None
     """The arrays that its groups had, and that it lacks. None if they were not recorded."""
+    maker: int | None
+    """The user who made it, if it may lack others' arrays that are not among the `omitted`."""
     version: int | None
     """The version of this pool that it shows. None if it was not recorded, or is another pool's."""
     label_digests: Mapping[str, Digest]

@@ -3,7 +3,7 @@
 import pwd
 import time
 import warnings
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import get_args
 
@@ -87,8 +87,15 @@ class Restore:
         self._above: dict[str, SavedGroup] = {}
         """What the source says of the groups above them, unless they get another name."""
 
-    def run(self, quota_pauses_s: Sequence[float] = ()) -> list[str]:
-        """Returns the new names of the arrays. After each pause, a refusal for quota is retried."""
+    def run(
+        self,
+        quota_pauses_s: Sequence[float] = (),
+        once_checked: Callable[[set[int]], None] = lambda _: None,
+    ) -> list[str]:
+        """Returns the new names of the arrays. After each pause, a refusal for quota is retried.
+
+        `once_checked` gets the arrays' owners, when only the commit is left.
+        """
         self._choose()
         first = self._plan()  # So that what is sure to fail does so before hours of copying.
         with _staging.stage(self._pool, "restore") as stage:
@@ -99,6 +106,7 @@ class Restore:
             _rights.check_still_free(self._pool, free, plan.live)
             self._finish(hidden, plan)
             self._revise(hidden.guard(stage.revision), hidden, plan)
+            once_checked({plan.accesses[name].owner for name in self._array_names()})
             _commit(stage.revision, quota_pauses_s)
         self._warn(plan)
         return self._array_names()

@@ -125,12 +125,13 @@ def check_author(author: User, wanted: Mapping[str, Saved], live: Live, to: str 
     The exception is the name `to`, which the operator has chosen.
     """
     for name, saved in wanted.items():
-        if name in live.groups:
+        is_reserved = name.startswith(".jobs-") and not is_under(name, f".jobs-{author.uid}")
+        if name in live.groups and not is_reserved:
             continue
         home = live.nearest_group(name)
         is_closed = home and is_under(home.name, to or "") and not author.has(WRITE, home)
         is_taken = name in live.arrays and live.arrays[name].owner != author.uid
-        if is_taken or is_closed or not author.could_own(saved):
+        if is_reserved or is_taken or is_closed or not author.could_own(saved):
             raise PermissionDenied(
                 f"this backup belongs to uid {author.uid}, who could not have made {name!r} as it "
                 "says; if you trust the folder, `chown -R` it to yourself"
