@@ -234,10 +234,10 @@ class Array(Node[_native.ArrayInfo]):
 
         The commit picks their place, and puts it in the transaction's `appended_at`.
 
-        A key's receipt is in the same commit, and guards that whole transaction. It takes 16 bytes
-        of your quota. It goes wherever its rows go: through moves, clones, backups and restores.
-        If a truncation or a restore takes those rows away, the key can be used again. If one may
-        have taken only a part, the key raises `ValueError`.
+        A key's receipt is in the same commit, and guards that whole transaction. It takes up to 32
+        bytes of your quota. It goes wherever its rows go: through moves, clones, backups and
+        restores. If a truncation or a restore takes those rows away, the key can be used again. If
+        one may have taken only a part of the transaction, the key raises `ValueError`.
 
         Args:
             rows: How many.
@@ -444,16 +444,15 @@ class Array(Node[_native.ArrayInfo]):
         if pattern not in ("sequential", "random"):
             raise ValueError(f"pattern must be 'sequential' or 'random', not {pattern!r}")
         parsed = _indexing.parse(index, self.ndim)
-        first_axis = parsed.axes[0] if parsed.axes else (None, None, 1)
-        is_random, own_key = pattern == "random", self._key(key, first_axis)
+        is_random, own_key = pattern == "random", self._key(key, is_update=True)
         declared = Range(self, intent, parsed, 0, sweeps, is_random, own_key, allow_repeats)
         return Transaction(self._client, [declared], timeout, single=True)
 
-    def _key(self, key: str | int | None, updated: _indexing.Axis | None = None) -> Key | None:
+    def _key(self, key: str | int | None, *, is_update: bool = False) -> Key | None:
         if key is None:
             return None
         text, guarded = text_of(key), self._guarded or Guarded.of(self._describe())
-        return Key(self._id, self.name, text, (guarded,), rows=updated)
+        return Key(self._id, self.name, text, (guarded,), is_update=is_update)
 
     def _gather(self, index: Any) -> Any:
         with outliving_its_node():

@@ -20,7 +20,7 @@ from saltpan._client import Client
 from saltpan._dask import check_not_given_up, without_holding_a_thread
 from saltpan._failover import watch_views
 from saltpan._indexing import Axis, Index
-from saltpan._keys import Claim, Key
+from saltpan._keys import Change, Claim, Key
 from saltpan._pickling import have_libraries_pickle_views
 from saltpan._points import Offsets, Points
 from saltpan._receipt_tables import Span
@@ -75,6 +75,11 @@ class Range:
     def axes(self) -> Sequence[Axis]:
         """What its index says about each axis."""
         return self.index.axes
+
+    @property
+    def first_axis(self) -> Axis:
+        """What its index says about the rows."""
+        return self.axes[0] if self.axes else (None, None, 1)
 
 
 @dataclass(eq=False)
@@ -331,7 +336,7 @@ class Transaction(_native.Scope, Generic[Views_co]):
         pins = (getattr(declared.array, "_pin", None) for declared in self._ranges)
         place = at and min((it.place for it in pins if it and it.place is not None), default=None)
 
-        claims = [Claim(connection, key) for key in self._keys]
+        claims = [Claim(connection, key, self._changes()) for key in self._keys]
         native = None
         while native is None:
             native = self._begin_claiming(connection, claims, at, place)
@@ -346,6 +351,16 @@ class Transaction(_native.Scope, Generic[Views_co]):
             native.abort()  # Dropping it would, but the traceback keeps it.
             raise
         return opened
+
+    def _changes(self) -> list[Change]:
+        """What the keys of its ranges guard. A dataset's key names all its arrays itself."""
+        if not any(each.key for each in self._ranges):
+            return []
+        return [
+            Change(number, it.array_id, None if it.intent == "append" else it.first_axis)
+            for number, it in enumerate(self._ranges)
+            if it.intent != "read"
+        ]
 
     def _begin_claiming(
         self,

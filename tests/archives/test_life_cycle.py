@@ -38,6 +38,17 @@ def test_writes_lie_over_the_files_and_a_snapshot_keeps_them(pool, folder):
     assert_in_place(pool.open("d/temp"), values)
 
 
+def test_a_rollback_keeps_sound_values_if_the_snapshots_files_are_gone(pool, folder):
+    """OTL1."""
+    array, values, paths = imported(pool, folder, 8)
+    pool.create_snapshot("before", "d")
+    array[:] = values + 1
+    paths[1].unlink()
+    with pytest.raises(saltpan.RangeLost, match="nothing was changed"):
+        housekeeping.restore_snapshot(pool, "before")
+    np.testing.assert_array_equal(pool.open("d/temp")[:], values + 1)
+
+
 def test_a_clone_rests_on_the_same_files_whatever_becomes_of_its_source(pool, folder):
     _, values, _ = imported(pool, folder, 4)
     pool.clone("d", "copy")

@@ -86,3 +86,15 @@ def test_memory_spills_in_a_library_whose_name_starts_like_mpis(start_pool, publ
 def test_rank_0_outlasts_the_states_of_many_ranks(start_pool, public_dir):
     with restartable(capped(start_pool(8)), 96, [build(public_dir / "job", STATES)]) as job:
         job.finish()
+
+
+@pytest.mark.open_bug("CNN4")
+def test_a_program_may_lock_its_future_memory_before_it_connects(start_pool, public_dir):
+    source = """
+        #include <sys/mman.h>
+        int main(void) {
+            saltpan_pool *pool;
+            return mlockall(MCL_FUTURE) || saltpan_connect(&pool);
+        }
+    """
+    capped(start_pool(3)).command("exec", "--node", 0, "--", build(public_dir / "locks", source))

@@ -109,3 +109,16 @@ def test_users_at_their_limits_leave_room_for_the_operators_snapshot(
             _fill_the_directory(stand_ins.connect(), f"u{uid}")
     stand_ins.command("snapshot", "create", "nightly", "/")
     assert stand_ins.connect().list_snapshots() == ["nightly"]
+
+
+@pytest.mark.open_bug("OTL6")
+def test_a_field_that_compresses_comes_back_in_about_its_flash(
+    start_pool: Any, tmp_path: Path
+) -> None:
+    pool, values = start_pool(8).connect(), np.zeros((1024, 4096))
+    values[:, :400] = np.random.default_rng(0).random((1024, 400))
+    pool.create("field", values.shape)[:] = values
+    before = pool.open("field").flash_bytes
+    back_up(pool, "field", tmp_path / "saved")
+    restore_backup(pool, tmp_path / "saved", to="back")
+    assert pool.open("back").flash_bytes < 1.5 * before

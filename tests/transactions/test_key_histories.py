@@ -194,6 +194,61 @@ def test_an_update_counts_until_its_own_rows_are_cut(pool):
     assert correct(pool, "a", 3, "last") == [100, 0, 0, 100]
 
 
+@pytest.mark.parametrize("is_cloned", [False, True], ids=["original", "clone"])
+@pytest.mark.parametrize(
+    ("first", "repeat"),
+    [(-1, -1), (np.s_[-1:], np.s_[-1:]), (np.s_[3:], np.s_[3:]), (np.s_[3:4], 5), (np.s_[1::2], 5)],
+    ids=str,
+)
+def test_an_update_is_judged_by_the_rows_that_it_wrote(pool, first, repeat, is_cloned):
+    """TRY4: the repeat may name other rows."""
+    array = pool.create("a", (4, 3), "i8")
+    once = sum(correct(pool, "a", first))
+    for length in (4, 6):
+        with array.append(2):
+            pass
+        array.truncate(length)
+    name = pool.clone("a", "b").name if is_cloned else "a"
+    assert sum(correct(pool, name, repeat)) == once
+
+
+@pytest.mark.parametrize("second", ["a sum", "rows", "keyed rows"])
+@pytest.mark.parametrize("cut", ["a", "b", "ab"])
+def test_a_key_is_judged_by_all_arrays_of_its_transaction(pool, second, cut):
+    """TRY2: they may have been cut apart."""
+    a, b = pool.create("a", 0, "i8"), pool.create("b", 4 * (second == "a sum"), "i8")
+
+    def offer(key):
+        own = key if second == "keyed rows" else None
+        other = b.update(key) if second == "a sum" else b.append(1, key=own)
+        try:
+            with pool.transaction(a.append(1, key=key), other):
+                return "made"
+        except (saltpan.NotRepeatable, ValueError) as error:
+            return type(error).__name__
+
+    assert [*map(offer, range(4))] == ["made"] * 4
+    for name in cut:
+        pool.open(name).truncate(2)
+    if second == "a sum" and "b" in cut:
+        with b.append(2):
+            pass
+    lost = "made" if cut == "ab" else "ValueError"
+    assert [*map(offer, range(4))] == ["NotRepeatable"] * 2 + [lost] * 2
+
+
+def test_a_new_array_in_the_transaction_does_not_put_a_key_in_doubt(pool):
+    array, outcomes = pool.create("a", 0, "i8"), []
+    for name in ("first", "second"):
+        status = pool.create(name, 1, "i8")
+        with (
+            contextlib.suppress(saltpan.NotRepeatable),
+            pool.transaction(array.append(1, key=1), status.write()),
+        ):
+            outcomes.append(name)
+    assert outcomes == ["first"]
+
+
 def test_an_updates_key_outlives_an_append_that_rewrites_its_array(pool):
     def step(time):
         zero = np.zeros((1, 1))
@@ -283,3 +338,30 @@ def test_a_colleagues_rollback_keeps_the_keys_from_when_the_array_was_private(st
     """
     stand_ins.run(0, rollback, uid=NOBODY)
     assert load(pool, "g/a", [0]) == [0]
+
+
+@pytest.mark.open_bug("TRY2")
+def test_a_rollback_of_one_array_of_a_keyed_transaction_doubles_nothing(pool):
+    rows, total = pool.create("rows", 0, "i8"), pool.create("total", 1, "i8")
+    pool.create_snapshot("s", "rows")
+    for _ in range(2):
+        with (
+            contextlib.suppress(ValueError),
+            pool.transaction(pool.open(rows.name).append(1, key=1), total.update()) as (_, count),
+        ):
+            count += 1
+        housekeeping.restore_snapshot(pool, "s")
+    assert total[0] == 1
+
+
+@pytest.mark.open_bug("TRY3")
+def test_a_variable_that_is_moved_to_another_dataset_keeps_its_keys(pool):
+    def append(name):
+        with contextlib.suppress(saltpan.NotRepeatable):
+            write_dataset(xr.Dataset({"v": ("t", [1])}), name, pool=pool, append_dim="t", key=1)
+
+    write_dataset(xr.Dataset({"v": ("t", [0])}), "old", pool=pool)
+    append("old")
+    pool.create_group("new"), pool.move("old/v", "new/v")
+    append("new")
+    assert pool.open("new/v")[:].tolist() == [0, 1]
