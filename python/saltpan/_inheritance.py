@@ -33,6 +33,8 @@ class Receipts(NamedTuple):
     """Those of its dataset's keys."""
     records: bytes | None = None
     """None if there is no table, or the upgrade from release 0.4 has yet to be finalized."""
+    left_out: tuple[int, ...] = ()
+    """The users whose receipts could not be read."""
 
 
 class Tables:
@@ -41,16 +43,23 @@ class Tables:
     def __init__(self, pool: Pool) -> None:
         self._connection = pool._connection()
 
-    def receipts(self, array: _native.ArrayInfo, group: int | None, at: int) -> Receipts:
-        """Those of an array, which was in this `group` at that version."""
+    def receipts(
+        self, array: _native.ArrayInfo, group: int | None, at: int, *, is_rewrite: bool = False
+    ) -> Receipts:
+        """Those of an array, which was in this `group` at that version.
+
+        Until the upgrade from release 0.4 is finalized, only a rewrite keeps its dataset's keys.
+        """
         guarded = Guarded.of(array)
         own, of_dataset = self._by_subject.get(array.id, {}), self._by_subject.get(group, {})
         scopes = guarded.note.scopes or ((tables.origin_of(array),) if of_dataset else ())
         inherited, best = guarded.note.inherited, dict[tuple[bytes, int], Record]()
+        left_out = set[int]()
         for uid, table in (*own.items(), *of_dataset.items()):
+            guarded = Guarded.of(array, uid)
             try:
                 if not (page := tables.judge(self._connection, table.id, range(0), guarded, at)):
-                    return Receipts(scopes, None)
+                    return Receipts(scopes if is_rewrite else ())
                 if table.written_bytes > _MOST_BYTES and uid not in (array.owner, os.geteuid()):
                     raise PermissionDenied("they are too many, for another user's array")
                 if inherited and own.get(inherited.maker) is table:
@@ -59,8 +68,9 @@ class Tables:
             except (PermissionDenied, RangeLost) as error:  # The values matter more.
                 problem = f"the keys that uid {uid} has given to {array.name!r} are left out"
                 warnings.warn(f"{problem}: {error}", stacklevel=2)
+                left_out.add(uid)
         records = b"".join(best[each].pack() for each in sorted(best))
-        return Receipts(scopes, records if own or of_dataset else None)
+        return Receipts(scopes, records if own or of_dataset else None, (*sorted(left_out),))
 
     @cached_property
     def _by_subject(self) -> dict[int | None, dict[int, _native.ArrayInfo]]:
@@ -109,13 +119,13 @@ def _keep_best(best: dict[tuple[bytes, int], Record], records: Iterator[Record])
 
 def hand_on(receipts: Receipts, heir: Array, source_mode: int) -> None:
     """Give them to a hidden array. Those of a private one stay private."""
-    if not (receipts.scopes or receipts.records):
+    if not any(receipts):
         return
     info, inherited, revision = heir._describe(), None, Revision(heir.pool)
     if (records := receipts.records) is not None:
         users = sorted({each.uid for each in Record.unpack(records)})
         count, rows = len(records) // tables.RECORD_BYTES, info.shape[0] if info.shape else 1
-        inherited = Inherited(os.geteuid(), count, (*users,), rows)
+        inherited = Inherited(os.geteuid(), count, (*users,), rows, receipts.left_out)
         may_close = len(users) == 1 and (os.geteuid() in users or _access.is_operator(heir.pool))
         if is_private := may_close and tables.is_private(source_mode):
             revision.set_access(tables.table_name(os.geteuid(), info.id), owner=users[0])

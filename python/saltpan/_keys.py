@@ -76,6 +76,8 @@ class Claim:
         is_private = all(each.is_private for each in key.arrays)
         self._table = tables.own_table(connection, key.subject, is_private=is_private)
         self._pass_inherited()
+        # A dataset's table may still have that use's first receipt, which must not clear the doubt.
+        self._is_inherited_in_doubt = self._is_in_doubt
 
     @property
     def bucket(self) -> Span:
@@ -91,7 +93,7 @@ class Claim:
             self._pass_own(range(start, start + RECEIPT_BYTES), self._noted_rows(slots))
             self._earlier_uses += 1
             return False
-        if self._is_in_doubt:
+        if self._is_in_doubt or self._is_inherited_in_doubt:
             raise self._partly_stored()
         new, free = [self._receipt, *self._note_rows(transaction)], np.flatnonzero(~bucket.any(1))
         if free.size < len(new):

@@ -83,6 +83,8 @@ class Inherited(NamedTuple):
     """Those whose keys they are."""
     rows: int
     """The array's first length."""
+    left_out: tuple[int, ...] = ()
+    """The users whose receipts the maker could not read."""
 
 
 class Note(NamedTuple):
@@ -99,8 +101,9 @@ class Note(NamedTuple):
             if NOTE_KEY in info.storage:
                 own, scopes, inherited = json.loads(_encoding.decode_attrs(info.storage)[NOTE_KEY])
                 if own == info.id and inherited:
-                    maker, records, users, rows = inherited
-                    found = Inherited(int(maker), int(records), (*map(int, users),), int(rows))
+                    maker, records, users, rows, left_out = inherited
+                    users, left_out = (*map(int, users),), (*map(int, left_out),)
+                    found = Inherited(int(maker), int(records), users, int(rows), left_out)
                     return cls((*map(int, scopes),), found)
                 if own == info.id:
                     return cls((*map(int, scopes),))
@@ -118,15 +121,17 @@ class Guarded:
     id: int
     note: Note
     is_private: bool
+    """Whether the user's table may be closed. Others must read it, if it has their receipts."""
     counts_older: bool = False
-    """Whether it is a rewrite that has inherited nothing, so that older receipts are its own."""
+    """Whether it is a rewrite that has inherited none of the user's, so that older ones count."""
 
     @classmethod
-    def of(cls, info: _native.ArrayInfo) -> Guarded:
-        """From a description that has the array's storage."""
-        note = Note.of(info)
-        counts_older = origin_of(info) != info.id and not note.inherited
-        return cls(info.id, note, is_private(info.mode), counts_older)
+    def of(cls, info: _native.ArrayInfo, uid: int | None = None) -> Guarded:
+        """From a description that has the array's storage. The user is the caller by default."""
+        inherited, uid = (note := Note.of(info)).inherited, os.geteuid() if uid is None else uid
+        counts_older = origin_of(info) != info.id and (not inherited or uid in inherited.left_out)
+        has_others = inherited and inherited.maker == uid and {*inherited.users} - {uid}
+        return cls(info.id, note, is_private(info.mode) and not has_others, counts_older)
 
 
 def origin_of(info: _native.ArrayInfo) -> int:

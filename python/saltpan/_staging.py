@@ -200,7 +200,8 @@ class Stage:
                     index = (*slab, *map(slice, old.shape[len(slab) :]))
                     new._assign(fence.attach(new.write(index)), convert(old, source[index]))
                 group = nearest_group(self.pool, now.name.rpartition("/")[0])
-                receipts = tables.receipts(now, group.id if group else None, lock.version or 0)
+                group_id, at = group.id if group else None, lock.version or 0
+                receipts = tables.receipts(now, group_id, at, is_rewrite=True)
                 if scope is not None and scope not in receipts.scopes:
                     receipts = receipts._replace(scopes=(*receipts.scopes, scope))
                 _inheritance.hand_on(receipts, new, now.mode)

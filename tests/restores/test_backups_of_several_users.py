@@ -31,7 +31,7 @@ def test_a_backup_of_a_snapshot_names_what_was_closed_to_its_maker(
     with acting(stand_ins, ALICE) as alice:
         alice.create_snapshot("s", "d")
         alice.create("d/later", 3)
-        with pytest.raises(saltpan.PermissionDenied, match="d/his") as raised:
+        with pytest.raises(OSError, match="all but 'd/his'") as raised:
             back_up(alice, "d", home / "saved", snapshot="s")
     assert "d/later" not in str(raised.value)
 

@@ -14,6 +14,7 @@ import xarray as xr
 import saltpan
 from saltpan import housekeeping
 from saltpan.xarray import write_dataset
+from security.users import ALICE, BOB, acting, write_step
 from standins import NOBODY, wait_until
 
 PLAIN = -1
@@ -182,6 +183,61 @@ def test_a_key_of_which_a_part_was_cut_is_neither_skipped_nor_stored(pool):
         pass
     with pytest.raises(ValueError, match="truncated since"), array.update(key="all"):
         pass
+
+
+def test_a_key_that_was_cut_in_part_stays_in_doubt_until_its_rest_is_cut(pool):
+    """TRY6: a later cut took it for one of its own."""
+    array = pool.create("a", 0, "i8")
+    for key in range(3):
+        with array.append(4, key=key):
+            pass
+        array.truncate(min(len(array), 6))
+    with pytest.raises(ValueError, match="truncated since"), array.append(4, key=1):
+        pass
+    array.truncate(4)
+    assert load(pool, "a", [0, 1, 2]) == [0, 0, 0, 0, 1, 2]
+
+
+def test_a_datasets_first_receipts_do_not_clear_the_doubt_about_restored_ones(pool, tmp_path):
+    """TRY9: they are in the group's table, which a restore in place keeps."""
+    history = History(pool, tmp_path, "dataset", 0)
+    for key in range(3):
+        history.offer(key)
+    pool.create_snapshot("s", history.name)
+    housekeeping.restore_snapshot(pool, "s")
+    housekeeping.truncate(pool, history.name, 3, along="t")
+    history.is_in_doubt = True
+    for key in range(3):
+        history.offer(key)
+
+
+@pytest.mark.usefixtures("second_user")
+def test_a_table_with_a_colleagues_keys_is_not_closed(stand_ins):
+    """TRY7: the colleague reads it at every keyed append."""
+    with acting(stand_ins, ALICE) as alice:
+        alice.create("a", 0, "i8"), load(alice, "a", [0])
+    with acting(stand_ins, BOB, umask=0o077) as bob:
+        clone = bob.clone("a", "b")
+        load(bob, "b", [1]), clone.chmod(0o666)
+    with acting(stand_ins, ALICE) as alice:
+        assert load(alice, "b", [0, 2]) == [0, 1, 2]
+
+
+@pytest.mark.usefixtures("second_user")
+@pytest.mark.filterwarnings("ignore:the keys that uid")
+def test_private_keys_outlive_a_colleagues_append_that_rewrites(stand_ins):
+    """TRY8: the colleague cannot read them to hand them on."""
+    with acting(stand_ins, ALICE, umask=0o077) as alice:
+        write_step(alice, "d")
+        write_step(alice, "d", append_dim="time", key=1)
+        alice.open_group("d").chmod(0o777), alice.open("d/level").chmod(0o666)
+    with acting(stand_ins, BOB) as bob:
+        write_step(bob, "d", append_dim="time")
+    with acting(stand_ins, ALICE) as alice:
+        for key in (2, 3):
+            with pytest.raises(saltpan.NotRepeatable):
+                write_step(alice, "d", append_dim="time", key=1)
+            write_step(alice, "d", append_dim="time", key=key)
 
 
 def test_an_update_counts_until_its_own_rows_are_cut(pool):

@@ -48,7 +48,7 @@ impl Truncation {
 pub(crate) struct Truncations {
     /// Oldest first.
     past: Vec<Truncation>,
-    /// The rows that the latest commits with a key have appended, of which all are left. Oldest first.
+    /// The rows that the latest commits with a key have appended, as far as they are left. Oldest first.
     keyed_appends: VecDeque<(Version, Range<u64>)>,
 }
 
@@ -67,8 +67,11 @@ impl Truncations {
     pub fn note_cut(&mut self, now: Version, rows: u64, previous: Version) {
         let first_cut = self.keyed_appends.partition_point(|(_, it)| it.end <= rows);
         let cut = self.keyed_appends.split_off(first_cut);
-        self.keyed_appends.shrink_to_fit();
         let last_whole = self.keyed_appends.back().map(|it| it.0);
+        // One that is cut in part stays, or the next cut would count it among those that it took.
+        let part = cut.front().filter(|(_, it)| it.start < rows);
+        self.keyed_appends.extend(part.map(|(version, it)| (*version, it.start..rows)));
+        self.keyed_appends.shrink_to_fit();
         let (whole_until, cut_after) = match (cut.front(), last_whole) {
             _ if rows == 0 => (None, Version(0)),
             (None, _) => (last_whole, now),
