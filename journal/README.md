@@ -864,6 +864,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K134](bug-K134-deadlock-between-claims.md) | With `save_every`, ranks that waited for each other got no `Deadlock` |
 | [STP11](bug-STP11-views-of-unsaved-steps-at-a-restart.md) | A view of an unsaved step died at its node's clean restart |
 | [STP2](bug-STP2-clean-restart-between-saves.md) | A node's clean restart ended a job with `save_every` |
+| [TRY10](bug-TRY10-variable-beside-unsaved-steps.md) | Between saves, a job could not add a variable to its dataset |
+| [TRY12](bug-TRY12-background-child-read-the-last-save.md) | A rank's background child read the last save |
 | [AVT4](bug-AVT4-copies-lacked-unsaved-rows.md) | Between saves, a clone, export or backup lacked the rows that unsaved steps had appended |
 | [AVT5](bug-AVT5-a-lost-index-stops-overwrites.md) | A lost index stops every overwrite under an archive (open) |
 | [AVT6](bug-AVT6-no-note-of-a-kept-store.md) | For a day after a rebuild, nothing named the store that it lacked |

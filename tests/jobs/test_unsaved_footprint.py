@@ -193,3 +193,54 @@ def test_parts_that_wait_for_each_other_get_deadlock(stand_ins, pool, ranks, is_
     """
     with launched(stand_ins, ranks, python(code)) as job:
         job.finish()
+
+
+def test_a_job_adds_a_variable_beside_one_with_unsaved_writes(stand_ins, pool):
+    """TRY10."""
+    code = """
+        import xarray
+        from saltpan.xarray import write_dataset
+        u = pool.open("ds/u")
+        for step in team.steps(2, save_every=2):
+            with step.transaction(u.update()) as (y,):
+                y += 1
+            with team.repeatable():
+                write_dataset(xarray.Dataset({f"v{step.number}": ("x", y.copy())}), "ds", mode="a")
+    """
+    pool.create("ds/u", 8, "i8", dims=("x",))
+    with launched(stand_ins, 1, python(code)) as job:
+        job.finish()
+    assert pool.open("ds/v1")[0] == 2
+
+
+@pytest.mark.open_bug("TRY12", raises=AssertionError, cases=["no-launcher"])
+@pytest.mark.parametrize("has_launcher", [True, False], ids=["launcher", "no-launcher"])
+def test_a_ranks_background_child_does_not_read_the_last_save(
+    stand_ins, pool, tmp_path, has_launcher
+):
+    """It reads once the shell that started it has exited."""
+    (tmp_path / "child.py").write_text(
+        "import os, sys, time, saltpan\n"
+        "while not os.path.exists('go'): time.sleep(0.01)\n"
+        "try: found = saltpan.connect().open('a')[0]\n"
+        "except saltpan.NotRepeatable: found = 'refused'\n"
+        "print(found, flush=True)\n"
+    )
+    code = f"""
+        import subprocess, sys
+        team, a = saltpan.team(), pool.create("a", 1, "i8")
+        for step in team.steps(2, save_every=2):
+            if step.number == 1:
+                words = ["sh", "-c", sys.executable + " child.py &"]
+                shell = subprocess.Popen(words, cwd={str(tmp_path)!r}, stdout=subprocess.PIPE)
+                shell.wait()
+                open({str(tmp_path / "go")!r}, "w").close()
+                print(shell.stdout.read().decode())
+            with step.transaction(a.update()) as (y,):
+                y += 1
+    """
+    if has_launcher:
+        with launched(stand_ins, 1, python(code)) as job:
+            assert job.finish() == "refused"
+    else:
+        assert stand_ins.run(0, code) == "refused"

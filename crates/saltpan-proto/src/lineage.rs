@@ -1,6 +1,12 @@
 //! A process and its ancestors, by which a node tells the children of a job's ranks from other programs.
 
+use std::ops::Range;
+
 use crate::ids::mix;
+
+/// A launcher gives all processes of an attempt one of these as their soft limit on file locks. No process has
+/// such a limit by chance, and no program that looks at one finds it tight.
+pub const ATTEMPT_NUMBERS: Range<u64> = 1 << 61..1 << 62;
 
 /// No more generations are looked at.
 pub const MOST_GENERATIONS: usize = 64;
@@ -32,6 +38,12 @@ pub fn lineage(name: &str, read: impl Fn(String) -> Option<Vec<u8>>) -> Vec<Proc
     let find = |name: &str| Process::parse(&read(format!("/proc/{name}/stat"))?);
     let parent = |it: &Process| (it.parent > 0).then(|| find(&it.parent.to_string())).flatten();
     std::iter::successors(find(name), parent).take(MOST_GENERATIONS).collect()
+}
+
+/// The number of a process's attempt, from the text of its `limits` file.
+pub fn attempt_number(limits: &str) -> Option<u64> {
+    let values = limits.lines().find_map(|it| it.strip_prefix("Max file locks"))?;
+    values.split_whitespace().next()?.parse().ok().filter(|it| ATTEMPT_NUMBERS.contains(it))
 }
 
 #[cfg(test)]

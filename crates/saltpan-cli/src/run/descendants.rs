@@ -4,14 +4,11 @@
 //! but it outlives `fork`, `exec`, `setsid` and an empty environment, and `sbatch` does not pass it on.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::str::FromStr;
 use std::{fmt, io};
 
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
-
-/// No process has such a limit by chance, and no program that looks at one finds it tight.
-const NUMBERS: Range<u64> = 1 << 61..1 << 62;
+use saltpan_proto::lineage::ATTEMPT_NUMBERS as NUMBERS;
 
 /// What the processes of one attempt on one node have in common.
 #[derive(Clone, Copy)]

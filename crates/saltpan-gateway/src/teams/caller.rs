@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use saltpan_proto::lineage::{MOST_GENERATIONS, lineage};
+use saltpan_proto::lineage::{MOST_GENERATIONS, attempt_number, lineage};
 
 /// Names a process. `hidepid` keeps its ancestors from the node, and a pid namespace from the process
 /// itself, so both are asked.
@@ -10,6 +10,8 @@ use saltpan_proto::lineage::{MOST_GENERATIONS, lineage};
 pub(super) enum Kin {
     Pid(u32),
     Told(u64),
+    /// All that a launcher's ranks have started on this node, even what has lost its parent.
+    Attempt(u64),
 }
 
 /// The process at the other end of a connection.
@@ -33,11 +35,16 @@ impl Caller {
     }
 
     pub(super) fn own_names(&self) -> impl Iterator<Item = Kin> {
-        self.told().take(1).chain([Kin::Pid(self.pid)])
+        self.told().take(1).chain([Kin::Pid(self.pid)]).chain(self.attempt())
+    }
+
+    fn attempt(&self) -> Option<Kin> {
+        let limits = std::fs::read_to_string(format!("/proc/{}/limits", self.pid)).ok()?;
+        attempt_number(&limits).map(Kin::Attempt)
     }
 
     pub(super) fn lineage(&self) -> Vec<Kin> {
         let seen = lineage(&self.pid.to_string(), |path| std::fs::read(path).ok());
-        seen.iter().map(|it| Kin::Pid(it.pid)).chain(self.told()).collect()
+        seen.iter().map(|it| Kin::Pid(it.pid)).chain(self.told()).chain(self.attempt()).collect()
     }
 }

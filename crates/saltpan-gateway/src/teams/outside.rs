@@ -217,8 +217,12 @@ impl OwnSteps {
             has_no_open_part: _,
         } = revision;
         let (changed, held) = (self.changed(None), self.held());
-        let relies_on_bytes = |it: &Expected| it.bytes.or(it.overwrite).or(it.length).is_some();
-        if expected.iter().any(|it| relies_on_bytes(it) && changed.contains(&it.id))
+        let appended = self.appended(None);
+        let misses_steps = |it: &Expected| {
+            (it.bytes.or(it.overwrite).is_some() && changed.contains(&it.id))
+                || (it.length.is_some() && appended.contains(&it.id))
+        };
+        if expected.iter().any(misses_steps)
             || moved_bytes.iter().any(|it| held.contains(&it.source) || held.contains(&it.target))
         {
             return Err(unsaved("an array that this change relies on"));
