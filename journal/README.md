@@ -835,6 +835,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [STP9](bug-STP9-workers-arrays-were-not-followed.md) | A job was carried on over a restored array that its workers wrote |
 | [TRY1](bug-TRY1-a-solver-was-taken-for-a-future.md) | A solver was taken for a future |
 | [TRY5](bug-TRY5-constants-and-listeners-were-refused.md) | A restart refused `MPI.IN_PLACE` and log listeners |
+| [TRY11](bug-TRY11-a-mapped-output-lost-its-attributes.md) | A restart stripped a mapped output's extended attributes |
+| [TRY15](bug-TRY15-colour-limits-were-forgotten.md) | A restart forgot a figure's colour limits |
 | [RUN3](bug-RUN3-variables-not-looked-at.md) | Some variables were never looked at |
 | [RUN4](bug-RUN4-listings-and-attributes.md) | A listing or an attribute showed the job's own later changes |
 | [RUN5](bug-RUN5-drain-of-a-value-read-back.md) | A drain ended a job that read a value back over two loops |

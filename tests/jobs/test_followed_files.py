@@ -349,3 +349,14 @@ def test_a_reader_that_is_put_back_behind_its_old_buffer_has_not_gone_back(stand
     program = stepping(body, DECLARED + "f = open('in', 'rb')", steps=5, dies_in=3)
     assert stopped(stand_ins, program)()[0] == 0
     assert Path("4").read_bytes() == b"\3"
+
+
+def test_a_mapped_output_keeps_its_extended_attributes(stand_ins):
+    """TRY11."""
+    Path("a").write_bytes(bytes(1))
+    try:
+        os.setxattr("a", "user.run", b"7")
+    except OSError:
+        pytest.skip("needs extended attributes")
+    assert stopped(stand_ins, stepping("np.memmap('a')[0] += 1"))()[0] == 0
+    assert (Path("a").read_bytes(), os.getxattr("a", "user.run")) == (b"\4", b"7")

@@ -50,6 +50,10 @@ REFUSED = {
     # SCI5.
     "table": adding(SQLITE + "x = db", "x.execute('insert into t values (1)')", "x.total_changes"),
     "curves": adding(AXES, "x.plot([1])", "len(x.lines)"),
+    # TRY15.
+    "limits": adding(
+        AXES + "x = x.imshow([[0]], vmax=1)", "x.set_clim(0, x.norm.vmax + 1)", "x.norm.vmax"
+    ),
     "points": adding(
         AXES + "[x] = x.plot([])", "x.set_ydata([*x.get_ydata(), 1])", "len(x.get_ydata())"
     ),

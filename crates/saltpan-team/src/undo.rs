@@ -32,7 +32,8 @@ use crate::unlogged::unlogged;
 
 const LEDGER_SUFFIX: &str = "-outputs";
 const ACL: &str = "system.posix_acl_access";
-const MAX_ACL_BYTES: usize = 64 << 10;
+/// Of an extended attribute, and of the list of their names.
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 
 /// Where a job that starts here keeps its undo logs: the working folder, or home if that is read-only.
 pub(crate) fn base() -> PathBuf {
@@ -221,6 +222,16 @@ impl UndoLogs {
     }
 }
 
+fn extended_attributes(path: &Path) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let (mut names, mut value) = (vec![0; MAX_ATTRIBUTE_BYTES], vec![0; MAX_ATTRIBUTE_BYTES]);
+    let len = fs::listxattr(path, &mut names[..]).unwrap_or(0);
+    let read = |name: &[u8]| {
+        let len = fs::getxattr(path, name, &mut value[..]).ok()?;
+        Some((name.to_vec(), value[..len].to_vec()))
+    };
+    names[..len].split(|&byte| byte == 0).filter_map(read).collect()
+}
+
 fn remove(log: &Path, may_go_on: impl Fn() -> bool) {
     let all = entries(log).unwrap_or_default();
     all.iter().take_while(|_| may_go_on()).for_each(|it| _ = fs::unlink(it));
@@ -344,8 +355,7 @@ impl Note {
 
     /// Gives the name another file, which no mapping of an earlier attempt reaches.
     fn replace(&self, copy: &Path, aside: &Aside<'_>) -> Result<()> {
-        let mut acl = vec![0; MAX_ACL_BYTES];
-        let acl = fs::getxattr(&self.path, ACL, &mut acl[..]).map(|len| &acl[..len]);
+        let attributes = extended_attributes(&self.path);
         aside.take()?;
         match self.make_from(copy, aside.attempt) {
             // The log's copy takes the name, which needs no room.
@@ -356,10 +366,14 @@ impl Note {
             }
             made => made?,
         }
-        match acl {
-            Ok(acl) => fs::setxattr(&self.path, ACL, acl, XattrFlags::empty())?,
-            // The folder may have given the new file one.
-            Err(_) => _ = fs::removexattr(&self.path, ACL),
+        // The folder may have given the new file one.
+        let _ = fs::removexattr(&self.path, ACL);
+        for (name, value) in attributes {
+            match fs::setxattr(&self.path, &name[..], &value, XattrFlags::empty()) {
+                // The system's own, such as a layout or a label, may not be the owner's to set.
+                Err(_) if name != ACL.as_bytes() && !name.starts_with(b"user.") => {}
+                set => set?,
+            }
         }
         Ok(())
     }

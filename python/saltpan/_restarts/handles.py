@@ -15,6 +15,10 @@ Contents = Callable[[Any], Any]
 """Gives the part of an object that may hold a result, or raises `UnseenError`."""
 
 
+_DRAWN = (
+    *("matplotlib.artist.Artist", "matplotlib.path.Path", "matplotlib.spines.Spines"),
+    *("matplotlib.colorizer.Colorizer", "matplotlib.colors.Normalize"),
+)
 _OF_LAST_BAR = ("colorbar", "colorbar_cid")
 """A mappable remembers the last figure that has used it for a colour bar."""
 
@@ -72,8 +76,7 @@ def _drawing(start: Any) -> list[Any]:
 
 def _is_drawn(value: Any) -> bool:
     """Canvases and transforms change when any other figure is drawn, or fill in caches."""
-    drawn = "matplotlib.artist.Artist", "matplotlib.path.Path", "matplotlib.spines.Spines"
-    return isinstance(value, list | tuple | dict) or not _names(type(value)).isdisjoint(drawn)
+    return isinstance(value, list | tuple | dict) or not _names(type(value)).isdisjoint(_DRAWN)
 
 
 _CONTENTS: dict[str, Contents] = {
