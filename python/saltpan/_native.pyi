@@ -31,6 +31,7 @@ class ArrayInfo:
     dims: list[str] | None
     storage: str
     position: int
+    placed_at: int
 
 @final
 class GroupInfo:

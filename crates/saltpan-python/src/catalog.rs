@@ -44,6 +44,8 @@ pub struct ArrayInfo {
     pub dims: Option<Vec<String>>,
     pub storage: String,
     pub position: u64,
+    /// The version at which it came to its group.
+    pub placed_at: u64,
 }
 
 impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
@@ -58,7 +60,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             external_bytes,
             shared_bytes,
             archived_bytes,
-            placement: _,
+            placement,
             ..
         } = info;
         Self {
@@ -81,6 +83,7 @@ impl From<saltpan_proto::ArrayInfo> for ArrayInfo {
             dims: spec.dims,
             storage: spec.storage,
             position,
+            placed_at: placement.at.0,
         }
     }
 }

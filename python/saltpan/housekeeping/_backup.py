@@ -210,7 +210,7 @@ def _passed_over(fixed: Snapshot, live: Live, name: str) -> dict[str, bool]:
 
     def was_there(array: _native.ArrayInfo) -> bool:
         then, now = (it.groups.get(parent_of(array.name)) for it in (fixed, live))
-        return bool(then and now and then.id == now.id) and array.placement[0] <= fixed.version
+        return bool(then and now and then.id == now.id) and array.placed_at <= fixed.version
 
     lacking = (it for at, it in live.arrays.items() if is_under(at, name) and at not in fixed)
     return {it.name: it.scratch for it in lacking if was_there(it)}
