@@ -239,6 +239,23 @@ def test_outcome_is_final(record, result, answers, broken):
 
 
 @pytest.mark.parametrize(
+    ("result", "answers", "broken"),
+    [
+        ("Refused", ["committed", "refused"], set()),
+        ("Refused", ["refused", "committed"], {"Outcome"}),
+        ("ok", ["refused"], {"Outcome"}),
+    ],
+)
+def test_a_staged_part_is_refused_only_with_its_batch(record, result, answers, broken):
+    record.fault("kill", 5)
+    with record.batch(at=1, made=7, result=result) as batch:
+        part = record.write(A, at=1, made=3, batch=batch)
+    for answer in answers:
+        record.outcome(part, answer)
+    assert record.broken() == broken
+
+
+@pytest.mark.parametrize(
     ("sights", "fine"),
     [
         ([(0, 0), (1, 1)], True),

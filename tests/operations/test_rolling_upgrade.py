@@ -89,7 +89,7 @@ def test_a_pool_that_the_next_release_founds_has_its_format(public_dir):
     stand_ins = StandIns(public_dir / "pool")
     try:
         next_release(stand_ins, "up", "--nodes", 1, "--memory", "256MiB")
-        assert stand_ins.status()["format"] == 11
+        assert stand_ins.status()["format"] == 12
         stand_ins.command("down")
         assert "has been finalized" in stand_ins.command("up", check=False).stderr
     finally:

@@ -82,6 +82,8 @@ def check_outcomes(history: History) -> Iterator[Violation]:
         answers = {answer.answer for answer in txn.answers}
         if not txn.in_doubt:
             answers.add("committed" if txn.result == "ok" else "refused")
+        if _is_refused_with_its_batch(txn):
+            answers = {"refused"}
         if txn.ending and txn.result not in (None, "ok", "OutcomeUnknown", *REFUSALS):
             yield Violation("Outcome", f"the end call of {txn} raised {txn.result}: {txn.why}")
         elif not answers:
@@ -89,3 +91,14 @@ def check_outcomes(history: History) -> Iterator[Violation]:
         elif answers not in ({"committed"}, {"refused"}):
             said = [answer.answer for answer in txn.answers]
             yield Violation("Outcome", f"{txn} ended with {txn.result}, and outcome said {said}")
+
+
+def _is_refused_with_its_batch(part: Transaction) -> bool:
+    """A staged part is "committed" until its batch is refused, and never again after that."""
+    if not part.batch or part.batch.committed or not (part.in_doubt or part.result == "ok"):
+        return False
+    refused_at = min((it.returned for it in part.answers if it.answer == "refused"), default=None)
+    return refused_at is not None and all(
+        it.answer == "refused" or (it.answer == "committed" and it.called <= refused_at)
+        for it in part.answers
+    )
