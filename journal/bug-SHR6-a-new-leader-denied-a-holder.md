@@ -4,7 +4,7 @@
 
 **Cause.** The leader said "no" once all nodes with a lease had reported, though versions were still kept for one that it had never heard.
 
-**Fix.** It says `Unavailable` for a version that is kept for such a node. A pin is also renewed before a begin at its version.
+**Fix.** It says `Unavailable` for a version that is kept for such a node, until that has been back for 5 s. Waiting for as long as the node awaits its programs was tried first: after a crash of the whole pool, it kept every rightful refusal waiting too. A pin is also renewed before a begin at its version.
 
 **Cost.** Meanwhile a user who is no holder gets `Unavailable` too.
 

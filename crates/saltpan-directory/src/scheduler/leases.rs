@@ -28,6 +28,8 @@ const MAX_QUEUED_GARBAGE: usize = 32_768;
 const MAX_GARBAGE_IN_REPLY: usize = 4096;
 /// How long a silent node's bytes are kept. A new leader counts from its own start.
 const KEPT_FOR: Duration = Duration::from_secs(300);
+/// The programs of a node that is back have renewed their pins by then, unless they are suspended.
+const PINS_RETURN_WITHIN: Duration = Duration::from_secs(5);
 /// Programs wait a minute for a node whose process has exited, and it then has to join.
 const KEPT_AFTER_EXIT_FOR: Duration = Duration::from_secs(75);
 
@@ -55,6 +57,8 @@ struct NodeReport {
     incarnation: Incarnation,
     instance: u64,
     heard: Duration,
+    /// When this leader learnt of the lease.
+    began: Duration,
     probed: Option<Probed>,
     is_programs_only: bool,
     report: Option<Heartbeat>,
@@ -162,6 +166,7 @@ impl Leases {
                     incarnation: member.incarnation,
                     instance: member.instance,
                     heard: now,
+                    began: now,
                     ..NodeReport::default()
                 };
                 self.leases.entry(node).or_insert(lease).is_programs_only =
@@ -474,10 +479,15 @@ impl Leases {
         self.leases.values().all(|it| it.report.as_ref().is_some_and(|it| it.horizon >= since))
     }
 
-    /// Whether versions are kept for the programs of a node whose pins this leader has never heard.
+    /// Whether versions are kept for the programs of a node whose pins this leader has never heard, and
+    /// which is away or has only just come back.
     pub fn lacks_absent_pins(&self, directory: &Directory) -> bool {
-        let mut lapses = directory.nodes.lapses();
-        lapses.any(|(node, lapse)| lapse.keeps_versions && !self.lapsed_pins.contains_key(&node))
+        let is_back = |node| {
+            self.leases.get(&node).is_some_and(|it| it.heard >= it.began + PINS_RETURN_WITHIN)
+        };
+        directory.nodes.lapses().any(|(node, lapse)| {
+            lapse.keeps_versions && !self.lapsed_pins.contains_key(&node) && !is_back(node)
+        })
     }
 
     pub fn count_pins(&self) -> usize {
