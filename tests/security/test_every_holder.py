@@ -41,7 +41,7 @@ def test_a_purge_fails_while_a_colleagues_program_holds_an_earlier_form(stand_in
             bob_reads()
 
 
-def test_a_dataset_keeps_its_version_when_its_named_snapshot_is_deleted(stand_ins, pool):
+def test_a_dataset_keeps_its_version_when_its_named_snapshot_is_deleted(pool):
     """SHR3."""
     write_step(pool, "d")
     pool.create("other", 1000, "u1")[:] = 1
@@ -49,14 +49,12 @@ def test_a_dataset_keeps_its_version_when_its_named_snapshot_is_deleted(stand_in
     opened = xr.open_dataset("d", engine="saltpan", pool=pool, snapshot="monday", cache=False)
     pool.open("d/level")[:] = 0
     pool.open("other")[:] = 0
-    unheld = pool.open_snapshot("monday")["other"]
+    unheld, version = pool.open("other")._id, pool.open_snapshot("monday").version
     pool.delete_snapshot("monday")
 
     def is_collected():
-        kept = {each["array"] for each in stand_ins.status()["old_versions"]}
-        with contextlib.suppress(saltpan.Unavailable):
-            return "other" not in kept and unheld[0] is None
-        return True
+        """An old version has a third guard while it is kept. A read would itself keep it."""
+        return len(pool._connection().accesses([unheld], version, True)[0]) == 2
 
     wait_until(is_collected, "the collection of the snapshot's version")
     assert opened.level.values.sum() == 21
