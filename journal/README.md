@@ -282,6 +282,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [CL2](bug-CL2-doomed-writers.md) | A writer that could not commit died of SIGBUS |
 | [RKD1](bug-RKD1-dead-holder-counted.md) | A commit was confirmed with a dead holder, and two later losses destroyed it |
 | [RKD3](bug-RKD3-batch-confirmed-unprotected.md) | A batch was confirmed 20 s after a holder died |
+| [BRK4](bug-BRK4-a-paused-holder-failed-a-write.md) | A holder that paused for a second failed a write with `NoSpace` |
 | [RKD2](bug-RKD2-one-old-disk.md) | One old disk beside two empty ones hid a commit |
 | [OPT3-OPT7](bug-OPT3-OPT7-votes-never-replaced.md) | Dead directory-only voters were never replaced, and two losses could destroy the pool |
 | [OPT10](bug-OPT10-two-racks.md) | `hold` let one rack of two be switched off, and its data could not be read |

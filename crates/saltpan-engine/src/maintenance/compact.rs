@@ -79,6 +79,7 @@ pub(super) async fn compact(
         discards,
         is_needed,
         on_no_room: &drop,
+        is_called_off: &|| false,
     };
     let placed = [protector.protect(Placed::nowhere(id.extent(0), &stored), &stored.bytes).await?];
 

@@ -99,6 +99,7 @@ async fn place(node: &Arc<Node>, job: &Job, extent: Extent, goal: &Goal) -> Resu
         discards: &Discards::default(),
         is_needed: &|_, _| false,
         on_no_room: &drop,
+        is_called_off: &|| false,
     };
     let mover = Mover { node, protector, extent: &extent };
     let placed = if goal.layout.is_none()

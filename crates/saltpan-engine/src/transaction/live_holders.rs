@@ -17,7 +17,7 @@ use saltpan_proto::planted::Bug;
 use saltpan_proto::release::Gate;
 use saltpan_proto::{Error, Incarnation, NodeId, Result, ShardKey, Size, TOLERATED_LOSSES};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::open_extent::OpenExtent;
 use super::outgoing::Outgoing;
@@ -88,8 +88,20 @@ pub(super) async fn replace_silent(outgoing: &Outgoing, since: Moment) -> Result
         }
         let called = BTreeSet::from_iter(holders.keys().copied());
         let is_silent = |holder| called.contains(&holder) && !has_answered(node, holder, since);
-        Box::pin(call(node, holders)).await;
-        Box::pin(outgoing.go_round(&is_silent)).await?;
+        Box::pin(call(node, holders.clone())).await;
+        // A call may fail while its holder is away, and only an answer stops the work of replacing it.
+        let call_again = async {
+            loop {
+                sleep(MAX_LAG).await;
+                let silent = holders.iter().filter(|it| is_silent(*it.0));
+                call(node, silent.map(|(&holder, &key)| (holder, key)).collect()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            gone_round = Box::pin(outgoing.go_round(&is_silent)) => gone_round?,
+            () = Box::pin(call_again) => {}
+        }
     }
 }
 

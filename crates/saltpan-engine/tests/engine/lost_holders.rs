@@ -66,7 +66,11 @@ impl Write {
     }
 
     async fn on(world: World, size: usize) -> Self {
-        let (pool, nodes) = Pool::found(world, size, configure).await;
+        Self::with_flash(world, size, 1 << 30).await
+    }
+
+    async fn with_flash(world: World, size: usize, flash_bytes: u64) -> Self {
+        let (pool, nodes) = Pool::with_flash(world, size, flash_bytes, configure).await;
         create(&nodes[0].engine, BYTES).await;
         let txn = begin(&nodes[0].engine, Intent::Write, 0..BYTES).await.unwrap();
         txn.write(0, &[(0, &contents())]).await.unwrap();
@@ -195,6 +199,38 @@ fn rkd1_a_holder_that_fell_silent_before_the_end_call_is_not_one_of_its_two_loss
             let mut shards = write.txn.saved_extents().into_iter().map(|it| it.holders);
             assert!(shards.all(|it| it.iter().flatten().all(|it| it.node.0 != victim)));
         });
+    }
+}
+
+/// The stripes span all nodes, and the flash has no room to cut them anew for one node fewer.
+#[test]
+fn brk4_a_holder_that_answers_after_a_pause_keeps_its_shards() {
+    for (size, flash_mib) in [(5, 16), (6, 12), (8, 8)] {
+        for (pause_ms, last_extents) in [(700, 0), (1000, 0), (1000, 1), (2500, 0), (2500, 1)] {
+            World::run(0, async |world| {
+                let write = Write::with_flash(world, size, flash_mib << 20).await;
+                let holder = &write.nodes[size - 1].host;
+                holder.pause();
+                if last_extents > 0 {
+                    let last = &contents()[..last_extents * EXTENT_BYTES];
+                    write.txn.write(0, &[(0, last)]).await.unwrap();
+                }
+                let (called, pause) = (Instant::now(), Duration::from_millis(pause_ms));
+                let resume = async {
+                    sleep(pause).await;
+                    holder.resume();
+                };
+                let commit = async { (write.txn.commit(WITHIN).await, called.elapsed()) };
+                let ((ended, took), ()) = tokio::join!(commit, resume);
+                let case = format!("{size} nodes, {pause_ms} ms, {last_extents} last extents");
+                assert!(ended.is_ok(), "{case}: {ended:?}");
+                assert!(took >= pause && took < pause + Duration::from_secs(1), "{case}: {took:?}");
+                assert!(total(&write.nodes, "silent_holders_replaced") > 0, "{case}");
+                write.nodes[1..3].iter().for_each(|it| it.host.kill());
+                let reader = begin(&write.nodes[0].engine, Intent::Read, 0..BYTES).await.unwrap();
+                assert!(read(&reader).await.unwrap() == contents(), "{case}");
+            });
+        }
     }
 }
 

@@ -79,6 +79,7 @@ pub(super) async fn place(
         discards: &Discards::default(),
         is_needed: &|_, _| false,
         on_no_room: &drop,
+        is_called_off: &|| false,
     };
     protector.protect(placed, &stored.bytes).await
 }

@@ -38,7 +38,7 @@ impl OpenExtent {
         let extent = Self::new(id, protection, outgoing, Stage::Sealed(stored.clone()));
         let (extent, _in_flight) = (outgoing.look_after(extent), outgoing.start_placing());
         let _placement = outgoing.note_placement();
-        let placed = extent.place(nowhere, stored.bytes, &[]).await?;
+        let placed = extent.place(nowhere, stored.bytes, &[], None).await?;
         *extent.stage.lock() = Stage::Placed(placed.clone(), Location::new(placed.extent));
         Ok(extent)
     }

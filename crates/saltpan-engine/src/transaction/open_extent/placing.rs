@@ -14,6 +14,10 @@ use crate::shards::peer::Failure;
 use crate::shards::{Location, Placed, Protection, Protector, ShardUse, Stored, admit, finish};
 use crate::throughput::Sending;
 
+/// Says whether a holder that an end call is going round has answered after all. Only an end call may
+/// pass one, and only while it is making no record.
+pub(super) type HolderIsBack<'a> = Option<&'a (dyn Fn() -> bool + Sync)>;
+
 impl OpenExtent {
     /// Takes no more bytes, and starts placing the extent.
     pub fn seal(self: &Arc<Self>) {
@@ -69,7 +73,7 @@ impl OpenExtent {
             biased;
             // What cannot commit must not keep the network and the outbox from the next attempt.
             () = self.txn.until_doomed(), if !self.is_spilled() => {}
-            placed = self.place(nowhere(), stored.bytes.clone(), &[]) => match placed {
+            placed = self.place(nowhere(), stored.bytes.clone(), &[], None) => match placed {
                 Err(error) if !self.is_spilled() => self.txn.doom(error),
                 placed => return placed,
             },
@@ -82,6 +86,7 @@ impl OpenExtent {
         placed: Placed,
         bytes: Bytes,
         shun: &[NodeId],
+        is_back: HolderIsBack<'_>,
     ) -> Result<Placed> {
         let (node, job) = (&*self.txn.node, self.txn.id);
         let first = self.txn.first_in_line.lock().await;
@@ -93,7 +98,8 @@ impl OpenExtent {
         node.count("extents_placed", 1);
         let is_saved = self.protection == Protection::Saved;
         let sending = is_saved.then(|| node.throughput.start(bytes.len()));
-        let protect = self.with_protector(shun, async |it| it.protect(placed, &bytes).await);
+        let protect =
+            self.with_protector(shun, is_back, async |it| it.protect(placed, &bytes).await);
         let placed = node.timed("extent_place_us", protect).await?;
         sending.flatten().into_iter().for_each(Sending::finish);
         let flash_bytes = placed.extent.shard_bytes() * placed.extent.layout.width() as u64;
@@ -105,8 +111,16 @@ impl OpenExtent {
     pub(super) async fn with_protector<T>(
         &self,
         shun: &[NodeId],
+        is_back: HolderIsBack<'_>,
         work: impl AsyncFnOnce(&Protector<'_>) -> T,
     ) -> T {
+        // The shards of an attempt that is given up would keep the write's last extents from the flash.
+        let is_needed = |holder, key| match is_back {
+            Some(_) if !self.txn.was_proposed() => {
+                self.placed().is_some_and(|it| it.lists(holder, key))
+            }
+            _ => self.needs(holder, key),
+        };
         let protector = Protector {
             node: &self.txn.node,
             job: self.txn.id,
@@ -119,8 +133,9 @@ impl OpenExtent {
             may_commit: self.txn.may_yet_commit(),
             is_awaited: &|| self.txn.is_committing(),
             discards: &self.discards,
-            is_needed: &|holder, key| self.needs(holder, key),
+            is_needed: &is_needed,
             on_no_room: &|error| self.txn.note_no_room(error),
+            is_called_off: is_back.unwrap_or(&|| false),
         };
         work(&protector).await
     }

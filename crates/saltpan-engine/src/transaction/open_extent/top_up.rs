@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use saltpan_proto::{Error, Incarnation, NodeId, Result};
 
+use super::placing::HolderIsBack;
 use super::{OpenExtent, Stage};
 use crate::calls::KEEP_TRYING_FOR;
 use crate::shards::{Location, Placed, fetch_whole};
@@ -32,7 +33,7 @@ impl OpenExtent {
         placed.reconfirm(&self.txn.node, doubt).await;
         let sharing = placed.sharing_holders(&self.txn.node);
         placed.vacate(|holder| sharing.contains(&holder));
-        self.top_up(placed, location, &[], patience).await
+        self.top_up(placed, location, &[], patience, None).await
     }
 
     /// Takes its shards off these nodes.
@@ -40,12 +41,15 @@ impl OpenExtent {
         let _turn = self.repairing.lock().await;
         let Some((mut placed, location)) = self.located() else { return Ok(()) };
         placed.vacate(|holder| nodes.contains(&holder));
-        self.top_up(placed, location, nodes, KEEP_TRYING_FOR).await
+        self.top_up(placed, location, nodes, KEEP_TRYING_FOR, None).await
     }
 
     /// Gives up the holders that are `silent` by the time that it has its turn. Unlike those that it
     /// [leaves](Self::leave), they are still a last resort for its shards.
-    pub async fn go_round(&self, silent: impl Fn(NodeId) -> bool) -> Result<()> {
+    ///
+    /// If one of them answers before it has been replaced, the extent keeps all the shards that it had. The
+    /// caller must then look again for holders that are still silent.
+    pub async fn go_round(&self, silent: &(dyn Fn(NodeId) -> bool + Sync)) -> Result<()> {
         let _turn = self.repairing.lock().await;
         let (Some((mut placed, location)), node) = (self.located(), &self.txn.node) else {
             return Ok(());
@@ -58,7 +62,15 @@ impl OpenExtent {
         node.count("silent_holders_replaced", given_up.len() as u64);
         given_up.iter().for_each(|&holder| node.roster.suspect(holder, node.host.now()));
         placed.vacate(|holder| given_up.contains(&holder));
-        self.top_up(placed, location, &[], KEEP_TRYING_FOR).await
+        let is_back = || given_up.iter().any(|&holder| !silent(holder));
+        match self.top_up(placed, location, &[], KEEP_TRYING_FOR, Some(&is_back)).await {
+            // A top-up that fails has left the extent's shards as they were.
+            Err(_) if is_back() => {
+                self.is_lost.store(false, Ordering::Relaxed);
+                Ok(())
+            }
+            topped_up => topped_up,
+        }
     }
 
     /// Gives a stripe back the shard that it can spare, if a node can take that. No commit needs this.
@@ -66,7 +78,8 @@ impl OpenExtent {
         let _turn = self.repairing.lock().await;
         let Some((mut placed, location)) = self.located() else { return };
         let (before, _placement) = (placed.extent.clone(), self.txn.note_placement());
-        self.with_protector(&[], async |it| it.delegate(&mut placed, before, false).await).await;
+        self.with_protector(&[], None, async |it| it.delegate(&mut placed, before, false).await)
+            .await;
         location.update(placed.extent.clone());
         *self.stage.lock() = Stage::Placed(placed, location);
     }
@@ -88,6 +101,7 @@ impl OpenExtent {
         location: Arc<Location>,
         shun: &[NodeId],
         patience: Duration,
+        is_back: HolderIsBack<'_>,
     ) -> Result<()> {
         let (node, _placement) = (&self.txn.node, self.txn.note_placement());
         let must_change = !placed.is_protected(node, self.protection);
@@ -96,8 +110,10 @@ impl OpenExtent {
             let is_readable = placed.extent.spares(|_| true) >= 0;
             let before =
                 if is_readable { placed.extent.clone() } else { (*location.extent()).clone() };
-            self.with_protector(shun, async |it| it.delegate(&mut placed, before, true).await)
-                .await;
+            self.with_protector(shun, is_back, async |it| {
+                it.delegate(&mut placed, before, true).await
+            })
+            .await;
         }
         if !placed.is_protected(node, self.protection) {
             let whole =
@@ -109,7 +125,7 @@ impl OpenExtent {
                     "too many of the nodes that held its writes were lost while it was open",
                 )
             })?;
-            placed = self.place(placed, bytes, shun).await?;
+            placed = self.place(placed, bytes, shun, is_back).await?;
         }
         if must_change {
             self.is_lost.store(false, Ordering::Relaxed);
