@@ -244,3 +244,31 @@ def test_a_ranks_background_child_does_not_read_the_last_save(
             assert job.finish() == "refused"
     else:
         assert stand_ins.run(0, code) == "refused"
+
+
+@pytest.mark.open_bug("TRY14", raises=AssertionError, shows="often")
+@EVERY
+def test_parts_that_take_their_locks_in_one_order_get_no_deadlock(stand_ins, pool, every):
+    """Rank 1 declares both ranges, while rank 0 has opened the first and not yet the second."""
+    code = f"""
+        import time
+        a = pool.open("a")
+        for step in team.steps(4, save_every={every}):
+            if team.rank == 0:
+                with step.transaction(a.update(slice(0, 1))) as (x,):
+                    x += 1
+                    if step.number == 2:
+                        team.barrier()
+                        time.sleep(1)
+                    with step.transaction(a.update(slice(1, 2))) as (y,):
+                        y += 1
+            elif step.number == 2:
+                team.barrier()
+                with step.transaction(a.update(slice(0, 1)), a.update(slice(1, 2))) as (x, y):
+                    x += 1
+                    y += 1
+    """
+    array = pool.create("a", 2, "i8")
+    with launched(stand_ins, 2, python(code)) as job:
+        job.finish()
+    assert list(array[:]) == [5, 5]

@@ -8,6 +8,9 @@ budgets, and never reach the gate on the heap.
 
 import contextlib
 import os
+import select
+import subprocess
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -290,6 +293,40 @@ def test_idle_views_of_many_users_and_reads_of_points_fit_together(start_pool) -
             kept.close()
     assert peak_bytes < 240 * MIB
     assert all(it.result() for it in reads)
+
+
+SUM_AND_KEEP_A_VIEW = """
+import os, sys, saltpan
+os.seteuid(int(sys.argv[2]))
+with saltpan.connect(node=int(sys.argv[1])).open("a").read() as view:
+    print(view.sum(), flush=True)
+    input()
+"""
+
+
+@pytest.mark.open_bug("BRK5", raises=AssertionError, shows="often")
+def test_idle_views_of_many_users_fit_the_smallest_node(start_pool) -> None:
+    """The programs are outside the node's cap. One may have to wait, but the node must live."""
+    if os.geteuid() != 0:
+        pytest.skip("only root can connect as other users")
+    stand_ins, shape = start_pool(5, "--flash", "300MiB", memory="64MiB"), (16, 256, 1024)
+    stand_ins.may_run_out_of_memory = True
+    values = noise(0, 16 * MIB).view("i4").reshape(shape)
+    stand_ins.connect().create("a", shape, "i4", mode=0o644)[:] = values
+    status = Path(f"/proc/{stand_ins.counters('pid')[NODE]}/status")
+    with Kept() as kept:
+        for uid in range(61_001, 61_023):
+            command = [sys.executable, "-c", SUM_AND_KEEP_A_VIEW, str(NODE), str(uid)]
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+            program = kept.enter_context(subprocess.Popen(command, env=stand_ins.env, **pipes))
+            kept.callback(program.kill)
+            if not select.select([program.stdout], [], [], 10)[0] or not program.stdout.readline():
+                break
+        # A process that has been killed has no memory, even before it is reaped.
+        assert status.exists()
+        assert "RssAnon" in status.read_text()
+    if uid == 61_001:
+        pytest.fail("not even the first user has summed a view")
 
 
 @pytest.mark.slow
