@@ -1252,6 +1252,23 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [OTL7](bug-OTL7-a-delayed-write-passed-for-made-after-a-rollback.md) | A delayed write passed for made after a rollback |
 | [CNN1](bug-CNN1-a-bfloat16-array-stored-garbage.md) | An array of bfloat16 stored garbage |
 | [CNN2](bug-CNN2-xarray-ignored-attributes-that-were-bytes.md) | Xarray ignored attributes that were bytes |
+| [OTL1](bug-OTL1-a-rollback-to-files-that-are-gone.md) | A rollback replaced sound values by ones whose files were gone |
+| [OTL2](bug-OTL2-labels-that-were-away-counted-as-equal.md) | Labels that were away counted as equal |
+| [OTL3](bug-OTL3-a-snapshots-backup-lacked-an-array.md) | The backup of a user's snapshot lacked an array in silence |
+| [OTL4](bug-OTL4-a-backup-claimed-anothers-jobs.md) | A user's backup could claim the name of another's jobs |
+| [OTL5](bug-OTL5-a-refused-restore-blocked-job-names.md) | A refused restore blocked the names of jobs |
+| [OTL8](bug-OTL8-ragged-samples-changed-stations.md) | A restore gave a ragged array's samples to other stations |
+| [OTL9](bug-OTL9-a-rollback-changed-a-projection.md) | A rollback changed the projection of a newer variable |
+| [OTL10](bug-OTL10-coordinates-named-by-a-path.md) | A restore missed coordinates that are named by a path |
+| [OTL14](bug-OTL14-a-closed-coordinate-was-not-missed.md) | A snapshot that lacked a closed coordinate relabelled |
+| [TRY2](bug-TRY2-a-key-was-judged-by-one-array.md) | A key of two arrays was judged by one |
+| [TRY4](bug-TRY4-an-update-was-judged-by-its-repeat.md) | A keyed update was judged by the rows of its repeat |
+| [TRY6](bug-TRY6-a-second-cut-took-a-part-for-the-whole.md) | A key that was cut in part was doubled after a second cut |
+| [TRY7](bug-TRY7-a-table-was-closed-with-others-keys.md) | A table with a colleague's keys was closed |
+| [TRY8](bug-TRY8-a-rewrite-dropped-private-keys.md) | A colleague's append dropped the owner's keys |
+| [TRY9](bug-TRY9-an-old-receipt-cleared-a-doubt.md) | A restored dataset's keyed steps were all doubled after a cut |
+| [TRY16](bug-TRY16-one-dimensions-key-served-another.md) | A key of one dimension served for another |
+| [BRK3](bug-BRK3-keys-outlived-a-rollback-before-finalize.md) | Before finalize, a dataset's keys outlived its rollback |
 
 The designs and checks that several of them share:
 

@@ -9,7 +9,7 @@ died with the id at a restore, a clone or a rewrite, which doubled them. A datas
 
 A receipt vouches for an array if the array has what the receipt's commit wrote. The directory decides that, in one query, from the version at which the receipt was written.
 
-- **Truncations.** Each array keeps the rows of its last 1,024 keyed appends, and its last 64 truncations. A truncation sorts earlier commits into whole, cut, and perhaps cut. An update is judged by the rows that its repeat declares.
+- **Truncations.** Each array keeps the rows of its last 1,024 keyed appends, and its last 64 truncations. A truncation sorts earlier commits into whole, cut, and perhaps cut. An update is judged by the rows that a second slot notes. At first it was judged by those that its repeat declares, which was wrong (TRY4).
 - **New arrays inherit.** A restore, a clone or a rewrite asks the same query at the source's version, and appends the survivors of all users to the new array's table as sorted records.
 - **A receipt is never rewritten,** since a snapshot may need its version. A key that is used again takes another bucket, found by hashing the count of its earlier uses.
 - **A dataset's key** is stored if any variable of that dimension has it. A receipt that is older than a variable does not count for that one.
@@ -35,7 +35,14 @@ None of the rejected ones was built. Their costs are from reading.
 - Each array with keyed appends is charged up to 80 KiB of the directory.
 - The table of a shared array is readable by all, so that its owner can roll it back with a colleague's keys. It holds hashes, so a key can be guessed, as names can be listed. A private array's stays private.
 
+## What testers found
+
+Two independent testers (models) had half an hour with the first version, and showed ten bugs in it: TRY2, TRY3, TRY4, TRY6, TRY7, TRY8, TRY9, TRY13, TRY16 and BRK3.
+Eight were new since 0.4. The model test had one array, one user, one dimension and appends of one row, and each find lay outside those.
+Most come from receipts that lie apart from the array, in tables by user and by group. If more siblings show, the first two options above deserve building.
+
 ## What is left
 
+- TRY2 after a restore of one array; TRY3, since a variable does not note which group's table has its receipts; TRY13, since nothing notes an array's length at finalize.
 - KEY1: inherited receipts have no rows, so a cut into a restored array's first rows makes their keys raise `ValueError`. So does a cut of more than 1,024 keyed appends, any under 0.4, and one that 64 others have followed.
 - KEY2: `doubts undo` makes its array in the directory, which hands on nothing. Nor can a user carry another's private table, such as one that 0.4 made and that has not been used since. That gives a warning.

@@ -15,7 +15,7 @@ import numpy as np
 from saltpan import _access, _encoding, _native
 from saltpan import _receipt_tables as tables
 from saltpan._hidden import KEYS_PREFIX
-from saltpan._receipt_tables import RECEIPT_BYTES, Guarded, Inherited, Note, Record, Span
+from saltpan._receipt_tables import RECEIPT_BYTES, Guarded, Inherited, Note, Record, Scope, Span
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import PermissionDenied, RangeLost
@@ -29,7 +29,7 @@ _MOST_BYTES = 16 << 20
 class Receipts(NamedTuple):
     """All users' receipts that vouch for an array at one version."""
 
-    scopes: tuple[int, ...] = ()
+    scopes: tuple[Scope, ...] = ()
     """Those of its dataset's keys."""
     records: bytes | None = None
     """None if there is no table, or the upgrade from release 0.4 has yet to be finalized."""
@@ -52,7 +52,7 @@ class Tables:
         """
         guarded = Guarded.of(array)
         own, of_dataset = self._by_subject.get(array.id, {}), self._by_subject.get(group, {})
-        scopes = guarded.note.scopes or ((tables.origin_of(array),) if of_dataset else ())
+        scopes = guarded.note.scopes or ((Scope(tables.origin_of(array)),) if of_dataset else ())
         inherited, best = guarded.note.inherited, dict[tuple[bytes, int], Record]()
         left_out = set[int]()
         for uid, table in (*own.items(), *of_dataset.items()):

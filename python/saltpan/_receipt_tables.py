@@ -14,7 +14,7 @@ import contextlib
 import json
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
@@ -87,10 +87,23 @@ class Inherited(NamedTuple):
     """The users whose receipts the maker could not read."""
 
 
+class Scope(NamedTuple):
+    """Sets the keys of a dataset's appends along one of a variable's axes apart from others."""
+
+    id: int
+    axis: int = -1
+    """Any, if it is negative. Release 0.4 did not note it."""
+
+    @classmethod
+    def all_of(cls, listed: Iterable[Iterable[Any]]) -> tuple[Scope, ...]:
+        """From JSON."""
+        return tuple(cls(int(id), int(axis)) for id, axis in listed)
+
+
 class Note(NamedTuple):
     """What an array's storage says of its keys."""
 
-    scopes: tuple[int, ...] = ()
+    scopes: tuple[Scope, ...] = ()
     """Those of its dataset's keys."""
     inherited: Inherited | None = None
 
@@ -104,9 +117,9 @@ class Note(NamedTuple):
                     maker, records, users, rows, left_out = inherited
                     users, left_out = (*map(int, users),), (*map(int, left_out),)
                     found = Inherited(int(maker), int(records), users, int(rows), left_out)
-                    return cls((*map(int, scopes),), found)
+                    return cls(Scope.all_of(scopes), found)
                 if own == info.id:
-                    return cls((*map(int, scopes),))
+                    return cls(Scope.all_of(scopes))
         return cls()
 
     def entry(self, array: int) -> dict[str, str]:

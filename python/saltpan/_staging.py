@@ -20,7 +20,7 @@ from saltpan._advice import command
 from saltpan._dataset import Dataset, Variable, lineage, reopen
 from saltpan._hidden import RESUMABLE_PREFIX as RESUMABLE_PREFIX
 from saltpan._indexing import slabs
-from saltpan._receipt_tables import ORIGIN_KEY, origin_of
+from saltpan._receipt_tables import ORIGIN_KEY, Scope, origin_of
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import (
@@ -174,7 +174,7 @@ class Stage:
         self,
         pairs: Sequence[tuple[Array, Array]],
         convert: Callable[[Array, NDArray[Any]], NDArray[Any]] = lambda _, values: values,
-        scope: int | None = None,
+        scopes: Mapping[int, Scope] | None = None,
     ) -> Iterator[None]:
         """Copy each stored array, given as a snapshot has it, to the start of a longer one.
 
@@ -182,7 +182,7 @@ class Stage:
         replaces them, and is refused if they change after the lock is taken. The longer ones have
         the snapshot's length and attributes, so a change to those before then is refused here.
 
-        They inherit the receipts of keys. `scope` is that of the append's own key, if it has one.
+        They inherit the receipts of keys. `scopes` are those of the append's own key, by array id.
         """
         live = [reopen(old) for old, _ in pairs]
         with _locks.locked(lock := self.pool.transaction(*(each.update() for each in live))):
@@ -202,7 +202,7 @@ class Stage:
                 group = nearest_group(self.pool, now.name.rpartition("/")[0])
                 group_id, at = group.id if group else None, lock.version or 0
                 receipts = tables.receipts(now, group_id, at, is_rewrite=True)
-                if scope is not None and scope not in receipts.scopes:
+                if (scope := (scopes or {}).get(now.id)) and scope not in receipts.scopes:
                     receipts = receipts._replace(scopes=(*receipts.scopes, scope))
                 _inheritance.hand_on(receipts, new, now.mode)
                 self.revision.expect(new._id, new.name)

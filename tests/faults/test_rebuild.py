@@ -142,20 +142,20 @@ def test_commits_that_were_refused_are_in_doubt_after_a_rebuild_until_they_are_s
     stand_ins.wait_for_health()
 
 
-@pytest.mark.open_bug("OTL11", shows="often")
+@pytest.mark.open_bug("OTL11")
 def test_a_doubt_about_one_array_does_not_stop_the_backup_of_the_others(start_pool, tmp_path):
     stand_ins = start_pool(5)
     stand_ins.wait_for_health()
     pool = stand_ins.connect(leader := stand_ins.leader())
     pool.create("calm", 10, "u1")[:] = 1
-    written, batch = pool.create("written", 10, "u1"), pool.batch()
-    batch.__enter__()
-    with pool.transaction(written.write(), batch=batch) as (view,):
-        view[:] = 1
+    (written := pool.create("written", 10, "u1"))[:] = 1
+    (write := written.write()).__enter__()[:] = 0  # Zeros need no holders.
     others = [node for node in range(5) if node != leader]
-    with stand_ins.dying(*others), pytest.raises((saltpan.OutcomeUnknown, saltpan.Refused)):
-        batch.__exit__(None, None, None)
+    with stand_ins.dying(*others), pytest.raises(saltpan.OutcomeUnknown):
+        write.__exit__(None, None, None)
     rebuild_with_empty_others(stand_ins, leader)
+    if not stand_ins.connect().doubts():
+        pytest.fail("the write was not left in doubt")
     stand_ins.command("backup", "/", tmp_path / "all", check=False)
     assert (tmp_path / "all/manifest.json").exists()
 

@@ -115,10 +115,10 @@ def test_users_at_their_limits_leave_room_for_the_operators_snapshot(
 def test_a_field_that_compresses_comes_back_in_about_its_flash(
     start_pool: Any, tmp_path: Path
 ) -> None:
-    pool, values = start_pool(8).connect(), np.zeros((1024, 4096))
+    stand_ins, values = start_pool(8), np.zeros((1024, 4096))
     values[:, :400] = np.random.default_rng(0).random((1024, 400))
-    pool.create("field", values.shape)[:] = values
-    before = pool.open("field").flash_bytes
+    (pool := stand_ins.connect()).create("field", values.shape)[:] = values
+    written = stand_ins.total("flash_used_bytes")
     back_up(pool, "field", tmp_path / "saved")
     restore_backup(pool, tmp_path / "saved", to="back")
-    assert pool.open("back").flash_bytes < 1.5 * before
+    assert stand_ins.total("flash_used_bytes") - written < 1.5 * written

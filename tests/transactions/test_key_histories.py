@@ -317,6 +317,25 @@ def test_an_updates_key_outlives_an_append_that_rewrites_its_array(pool):
     assert correct(pool, "run/temp", 0) == [100, 0, 0]
 
 
+def test_each_dimension_has_its_own_keys(pool):
+    """TRY16: one variable lies along both."""
+
+    def part(days, members):
+        both = ("day", "member"), np.zeros((days, members))
+        return xr.Dataset({"a": ("day", [0] * days), "b": ("member", [0] * members), "t": both})
+
+    write_dataset(part(1, 1), "d", pool=pool)
+    appends = {"day": part(1, 1).drop_vars("b"), "member": part(2, 1).drop_vars("a")}
+    for dim, rows in appends.items():
+        write_dataset(rows, "d", pool=pool, append_dim=dim, key=1)
+        with pytest.raises(saltpan.NotRepeatable):
+            write_dataset(rows, "d", pool=pool, append_dim=dim, key=1)
+    pool.clone("d", "copy")
+    with pytest.raises(saltpan.NotRepeatable):
+        write_dataset(part(1, 2).drop_vars("b"), "copy", pool=pool, append_dim="day", key=1)
+    assert pool.open("copy/t").shape == (2, 2)
+
+
 def test_a_rollback_forgets_the_later_keys_and_no_others(pool):
     pool.create("a", 1, "i8")
     correct(pool, "a", 0, "before")

@@ -51,6 +51,8 @@ pub(crate) async fn finalize(node: &Node, user: &User, without: Vec<NodeId>) -> 
     take(node, Upgrade::Require { format, without, user: user.clone() }).await?;
     until_noted(node, format).await.map_err(unfinished)?;
     take(node, Upgrade::Use(format)).await?;
+    // The operator's next call should find the gates open. Other nodes learn it with their next lease.
+    refresh_membership(node).await.ok();
     Ok(format)
 }
 

@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from saltpan._inheritance import Receipts
-from saltpan._receipt_tables import RECORD_BYTES
+from saltpan._receipt_tables import RECORD_BYTES, Scope
 from saltpan._s3 import Location
 from saltpan.housekeeping._npy_files import open_file
 
@@ -27,4 +27,4 @@ def load(entry: dict[str, Any] | None, folder: Location, author: int) -> Receipt
         records = file.read()
     if len(records) % RECORD_BYTES or hashlib.sha256(records).hexdigest() != entry["checksum"]:
         raise OSError(f"{entry['file']!r}, the keys of an array of the backup, is damaged")
-    return Receipts((*map(int, entry["scopes"]),), records)
+    return Receipts(Scope.all_of(entry["scopes"]), records)

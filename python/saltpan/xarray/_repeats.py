@@ -1,6 +1,7 @@
 """Recognising an append that has been made already, by its labels or by its key."""
 
 from collections.abc import Sequence
+from itertools import chain
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,7 +10,7 @@ from numpy.typing import NDArray
 
 from saltpan import _dataset, _inheritance, _keys, _locks, _native, _reruns
 from saltpan._indexing import slabs
-from saltpan._receipt_tables import Guarded, Note, origin_of
+from saltpan._receipt_tables import Guarded, Note, Scope, origin_of
 from saltpan._revision import Revision
 from saltpan.array import Array
 from saltpan.errors import NotRepeatable
@@ -45,6 +46,8 @@ class DatasetKey(NamedTuple):
     """The key of a dataset's append."""
 
     key: _keys.Key
+    scopes: dict[int, Scope]
+    """What each variable is to note, by its id."""
     unmarked: list[_native.ArrayInfo]
     """The variables that have yet to note its scope."""
 
@@ -52,35 +55,38 @@ class DatasetKey(NamedTuple):
         """Make the append's commit note that, so that any one variable is enough to find it."""
         for each in self.unmarked:
             note = Note.of(each)
-            note = note._replace(scopes=(*note.scopes, self.key.scope))
+            note = note._replace(scopes=(*note.scopes, self.scopes[each.id]))
             _inheritance.write_note(revision, each, note)
 
 
 def checked_key(
-    pool: Pool, grown: Sequence[Array], given: str | int, is_rewrite: bool
+    pool: Pool, grown: Sequence[tuple[Array, int]], given: str | int, is_rewrite: bool
 ) -> DatasetKey:
-    """The key of an append to these variables. Raises at once if any has its rows.
+    """The key of an append to these variables, along these axes. Raises if any has its rows.
 
     Variables come and go, so the receipts go with their group. Their scope sets them apart from
     those of other dimensions, and of variables that `mode="w"` has replaced. It is the origin of
     the variable that was first at the first such append.
     """
-    infos, text = [each._describe() for each in grown], _keys.text_of(given)
+    infos, text = [each._describe() for each, _ in grown], _keys.text_of(given)
     group = (first := infos[0]).name.rpartition("/")[0]
     if is_rewrite and not group:
         raise ValueError(f"this append replaces {first.name!r}, so its key needs it in a group")
     subject = pool._connection().open_group(group).id if group else first.id
     arrays = (*map(Guarded.of, infos),)
-    scopes = [scope for each in arrays for scope in each.note.scopes] or [origin_of(first)]
+    noted = [
+        [scope.id for scope in each.note.scopes if scope.axis < 0 or scope.axis == axis]
+        for each, (_, axis) in zip(arrays, grown, strict=True)
+    ]
+    scopes = [*chain(*noted)] or [origin_of(first)]
     trial = pool.transaction()
     trial._keys = [
         _keys.Key(subject, group or first.name, text, arrays, it) for it in dict.fromkeys(scopes)
     ]
     with _locks.locked(trial):
-        pairs = zip(infos, arrays, strict=True)
-        return DatasetKey(
-            trial._keys[0], [it for it, own in pairs if scopes[0] not in own.note.scopes]
-        )
+        new = {each._id: Scope(scopes[0], axis) for each, axis in grown}
+        unmarked = [it for it, own in zip(infos, noted, strict=True) if scopes[0] not in own]
+        return DatasetKey(trial._keys[0], new, unmarked)
 
 
 def _comparable(raw: NDArray[Any]) -> NDArray[Any]:

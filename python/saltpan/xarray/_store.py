@@ -144,7 +144,8 @@ class SaltpanStore(WritableCFDataStore):
             self._change(name, variables[name], plan)
         if self._key is not None:
             stored, dim = self._layout.variables, self._append_dim
-            grown = [it.data for it in stored if dim in self._raw(it.path).dims]
+            along = ((it.data, self._raw(it.path).dims) for it in stored)
+            grown = [(array, dims.index(dim)) for array, dims in along if dim in dims]
             plan.key = _repeats.checked_key(self.pool, grown, self._key, plan.is_rewrite)
         if self.mode != "r+":
             merge = partial(_merged_group, attributes, unlimited_dims)

@@ -122,8 +122,8 @@ class Writer:
                 extended = self._stage_appends(stage, staged, is_rewrite)
             if stage and is_rewrite:
                 pairs = [(old.data, extended[old.path]) for old, _, _ in staged]
-                scope = self.key.key.scope if self.key else None
-                stack.enter_context(stage.copying_in(pairs, scope=scope))
+                scopes = self.key.scopes if self.key else None
+                stack.enter_context(stage.copying_in(pairs, scopes=scopes))
             elif self.key:
                 self.key.mark(revision)
             rest = None if compute or template else self._rest(new)
