@@ -1269,6 +1269,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [TRY9](bug-TRY9-an-old-receipt-cleared-a-doubt.md) | A restored dataset's keyed steps were all doubled after a cut |
 | [TRY16](bug-TRY16-one-dimensions-key-served-another.md) | A key of one dimension served for another |
 | [BRK3](bug-BRK3-keys-outlived-a-rollback-before-finalize.md) | Before finalize, a dataset's keys outlived its rollback |
+| [FLT1](bug-FLT1-a-field-that-was-gone.md) | The backup of a snapshot crashed if an array was newer |
+| [FLT2](bug-FLT2-a-term-could-not-go-back.md) | A field that was saved alone could not be rolled back |
+| [FLT4](bug-FLT4-a-copy-inherited-the-wrong-use.md) | A copy inherited the wrong use of a key |
+| [FLT8](bug-FLT8-a-copy-hid-the-keys-of-0-4.md) | A copy of one variable hid the keys of 0.4 |
 
 The designs and checks that several of them share:
 

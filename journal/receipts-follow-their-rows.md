@@ -39,10 +39,11 @@ None of the rejected ones was built. Their costs are from reading.
 
 Two independent testers (models) had half an hour with the first version, and showed ten bugs in it: TRY2, TRY3, TRY4, TRY6, TRY7, TRY8, TRY9, TRY13, TRY16 and BRK3.
 Eight were new since 0.4. The model test had one array, one user, one dimension and appends of one row, and each find lay outside those.
-Most come from receipts that lie apart from the array, in tables by user and by group. If more siblings show, the first two options above deserve building.
+A third tester then showed FLT3, FLT4, FLT8 and FLT9. Most come from receipts that lie apart from the array, in tables by user and by group. So many siblings mean that this place is wrong: the first two options above deserve building.
 
 ## What is left
 
+- FLT3, since a group's receipts count from an array's publication, not from its move into the group. FLT9, since an inherited receipt has no version by which to judge other arrays.
 - TRY2 after a restore of one array; TRY3, since a variable does not note which group's table has its receipts; TRY13, since nothing notes an array's length at finalize.
 - KEY1: inherited receipts have no rows, so a cut into a restored array's first rows makes their keys raise `ValueError`. So does a cut of more than 1,024 keyed appends, any under 0.4, and one that 64 others have followed.
 - KEY2: `doubts undo` makes its array in the directory, which hands on nothing. Nor can a user carry another's private table, such as one that 0.4 made and that has not been used since. That gives a warning.

@@ -53,7 +53,7 @@ class Tables:
         guarded = Guarded.of(array)
         own, of_dataset = self._by_subject.get(array.id, {}), self._by_subject.get(group, {})
         scopes = guarded.note.scopes or ((Scope(tables.origin_of(array)),) if of_dataset else ())
-        inherited, best = guarded.note.inherited, dict[tuple[bytes, int], Record]()
+        inherited, found = guarded.note.inherited, list[Record]()
         left_out = set[int]()
         for uid, table in (*own.items(), *of_dataset.items()):
             guarded = Guarded.of(array, uid)
@@ -63,13 +63,13 @@ class Tables:
                 if table.written_bytes > _MOST_BYTES and uid not in (array.owner, os.geteuid()):
                     raise PermissionDenied("they are too many, for another user's array")
                 if inherited and own.get(inherited.maker) is table:
-                    _keep_best(best, self._inherited(table, inherited, page))
-                _keep_best(best, self._written(uid, table.id, guarded, at))
+                    found += self._inherited(table, inherited, page)
+                found += self._written(uid, table.id, guarded, at)
             except (PermissionDenied, RangeLost) as error:  # The values matter more.
                 problem = f"the keys that uid {uid} has given to {array.name!r} are left out"
                 warnings.warn(f"{problem}: {error}", stacklevel=2)
                 left_out.add(uid)
-        records = b"".join(best[each].pack() for each in sorted(best))
+        records = b"".join(sorted({it.pack() for it in found if not it.standing.is_gone}))
         return Receipts(scopes, records if own or of_dataset else None, (*sorted(left_out),))
 
     @cached_property
@@ -104,17 +104,6 @@ class Tables:
                 for each in Record.unpack(read(start, min(start + _READ_BYTES, span.stop))):
                     standing = each.standing.and_then(page.of_inherited(inherited))
                     yield each._replace(standing=standing)
-
-
-def _keep_best(best: dict[tuple[bytes, int], Record], records: Iterator[Record]) -> None:
-    """A key is used again only once its rows are gone, so the use that has lost least counts."""
-
-    def loss(record: Record) -> tuple[bool, bool, float]:
-        kept_rows, is_cut, is_unknown = record.standing
-        return is_cut, is_unknown, -np.inf if kept_rows is None else -kept_rows
-
-    for each in (each for each in records if not each.standing.is_gone):
-        best[each[:2]] = min(best.get(each[:2], each), each, key=loss)
 
 
 def hand_on(receipts: Receipts, heir: Array, source_mode: int) -> None:

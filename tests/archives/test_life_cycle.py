@@ -168,3 +168,13 @@ def test_the_index_outlasts_losses_a_drain_and_a_restart_and_is_collected(start_
     np.testing.assert_array_equal((pool := stand_ins.connect(3)).open("d/temp")[:], values)
     pool.delete("d", recursive=True)
     wait_until(lambda: stand_ins.status()["extents"] == 0, "the tables to be freed")
+
+
+@pytest.mark.open_bug("FLT7", raises=saltpan.RangeLost)
+def test_a_rollback_is_not_refused_for_a_file_that_the_live_array_lacks_too(pool, folder):
+    array, values, paths = imported(pool, folder, 8)
+    pool.create_snapshot("before", "d")
+    array[0] = 0
+    paths[1].unlink()
+    housekeeping.restore_snapshot(pool, "before")
+    np.testing.assert_array_equal(pool.open("d/temp")[0], values[0])

@@ -197,7 +197,19 @@ def test_a_missing_commits_version_and_id_are_not_given_out_again(start_pool, us
                 assert pool.outcome(transaction.id) == "refused"
 
 
-@pytest.mark.parametrize(("size", "wiped"), [(1, []), (3, []), (5, [3, 4])])
+def test_five_nodes_that_restart_with_two_empty_disks_stop_their_users_and_lose_nothing(start_pool):
+    """RKD2: the three other disks cannot prove that none of them is old."""
+    stand_ins, _ = filled(start_pool, 5)
+    stand_ins.command("down")
+    for node in (3, 4):
+        shutil.rmtree(stand_ins.dir / f"node-{node}")
+    stand_ins.up()
+    assert stand_ins.run(0, _READ) == "stopped"
+    stand_ins.command("doubts", "accept")
+    assert stand_ins.run(0, _READ) == "7"
+
+
+@pytest.mark.parametrize(("size", "wiped"), [(1, []), (3, []), (5, [4]), (8, [3, 4])])
 def test_nobody_is_stopped_by_a_restart_that_needs_no_operator(
     start_pool, size: int, wiped: list[int]
 ):

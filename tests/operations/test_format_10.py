@@ -11,6 +11,9 @@ from formats.contents import arrays_of
 from formats.format_10 import RUN, records_of
 from formats.releases import check_contents, old_pool, plain, unpack
 from saltpan import NotRepeatable
+from saltpan._inheritance import write_note
+from saltpan._receipt_tables import Note
+from saltpan._revision import Revision
 from saltpan.housekeeping import restore_snapshot
 from saltpan.xarray import write_dataset
 
@@ -47,6 +50,24 @@ def test_before_finalize_a_rollback_frees_a_datasets_later_keys() -> None:
             restore_snapshot(pool, "before-keys")
             write_dataset(step, "keyed", pool=pool, append_dim="t", key=1)
         assert pool.open("keyed/v").shape == (2,)
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+def test_a_copy_of_one_variable_does_not_hide_the_keys_that_have_no_note() -> None:
+    """FLT8: release 0.4 noted no scopes."""
+    with old_pool("0.4-killed") as old:
+        old.up("--archive", f"cold=file://{old.dir}/cold")
+        pool, step = old.connect(), xr.Dataset({"a": ("t", [1]), "b": ("t", [1])})
+        write_dataset(step, "keyed", pool=pool)
+        write_dataset(step, "keyed", pool=pool, append_dim="t", key=1)
+        revision = Revision(pool)
+        for name in ("keyed/a", "keyed/b"):
+            write_note(revision, pool.open(name)._describe(), Note())
+        revision.commit()
+        old.command("upgrade", "finalize")
+        pool.clone("keyed/b", "keyed/c")
+        with pytest.raises(NotRepeatable):
+            write_dataset(step.assign(c=step.b), "keyed", pool=pool, append_dim="t", key=1)
 
 
 @pytest.mark.open_bug("TRY13", raises=ValueError)

@@ -60,6 +60,15 @@ def test_a_newer_variable_keeps_all_that_it_names(pool: saltpan.Pool, kind: str)
         restore_snapshot(pool, "s")
 
 
+def test_a_term_that_was_saved_alone_can_go_back(pool: saltpan.Pool) -> None:
+    """FLT2."""
+    write_dataset(with_meaning("formula_terms", 3, "u"), "d", pool=pool)
+    pool.create_snapshot("s", "d/meaning")
+    pool.open("d/meaning")[...] = 9
+    restore_snapshot(pool, "s")
+    assert pool.open("d/meaning")[...] == 3
+
+
 @pytest.mark.parametrize("label", ["/grid/lat", "../grid/lat"])
 def test_a_coordinate_may_be_named_by_a_path(pool: saltpan.Pool, label: str) -> None:
     """OTL10."""

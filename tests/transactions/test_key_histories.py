@@ -305,6 +305,17 @@ def test_a_new_array_in_the_transaction_does_not_put_a_key_in_doubt(pool):
     assert outcomes == ["first"]
 
 
+def test_a_clone_knows_every_use_of_an_updates_key(pool):
+    """FLT4: the use that was gone looked better than the one that was whole."""
+    array = pool.create("a", 3, "i8")
+    correct(pool, "a", 2)
+    array.truncate(2)
+    load(pool, "a", [0, 1]), correct(pool, "a", 2), load(pool, "a", [9])
+    array.truncate(4)
+    pool.clone("a", "b")
+    assert correct(pool, "b", 2) == [0, 0, 100, 1]
+
+
 def test_an_updates_key_outlives_an_append_that_rewrites_its_array(pool):
     def step(time):
         zero = np.zeros((1, 1))
@@ -440,3 +451,32 @@ def test_a_variable_that_is_moved_to_another_dataset_keeps_its_keys(pool):
     pool.create_group("new"), pool.move("old/v", "new/v")
     append("new")
     assert pool.open("new/v")[:].tolist() == [0, 1]
+
+
+@pytest.mark.open_bug("FLT3")
+def test_a_variable_that_is_moved_in_vouches_only_for_its_own_steps(pool):
+    def append(key):
+        with contextlib.suppress(saltpan.NotRepeatable):
+            write_dataset(xr.Dataset({"v": ("t", [key])}), "d", pool=pool, append_dim="t", key=key)
+
+    write_dataset(xr.Dataset({"v": ("t", [0])}), "d", pool=pool)
+    append(1), pool.clone("d", "kept"), append(2)
+    pool.rename({"kept/v": "d/v"}, replacing=["d/v"])
+    append(2)
+    assert pool.open("d/v")[:].tolist() == [0, 1, 2]
+
+
+@pytest.mark.open_bug("FLT9")
+def test_a_key_of_two_cloned_arrays_sees_that_one_was_cut(pool):
+    def offer(group):
+        a, b = pool.open(f"{group}/a"), pool.open(f"{group}/b")
+        try:
+            with pool.transaction(a.append(1, key=1), b.append(1)):
+                return "made"
+        except (saltpan.NotRepeatable, ValueError) as error:
+            return type(error).__name__
+
+    pool.create("old/a", 1, "i8"), pool.create("old/b", 1, "i8")
+    offer("old"), pool.clone("old", "new")
+    pool.open("new/b").truncate(1)
+    assert offer("new") == "ValueError"

@@ -211,11 +211,24 @@ class Relabelling:
         # A restore is the remedy for labels that are lost.
         if not (is_used and self._differs(saved, old, if_lost=False)):
             return
+        if may_go_back and self._is_older(name):
+            return
         if not ((may_go_back or old != new) and self._had(name, label, new)):
             raise ValueError(
                 f"{name!r} is newer, and restoring {new!r} would relabel it; "
                 "move it or delete it first, or restore under a new name with `--to`"
             )
+
+    def _is_older(self, name: str) -> bool:
+        """Whether a live variable that the save lacks was there already, with these values."""
+        since = self._source.version
+        if name in self._source.arrays or since is None or since > self._live.version:
+            return False
+        try:
+            _label_digests.check_only_appended_to(self._pool, [self._live.arrays[name]], since)
+        except Conflict:
+            return False
+        return True
 
     def _check_restored(self, name: str, label: str) -> None:
         saved = self._restored[name]

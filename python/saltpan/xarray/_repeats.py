@@ -78,7 +78,8 @@ def checked_key(
         [scope.id for scope in each.note.scopes if scope.axis < 0 or scope.axis == axis]
         for each, (_, axis) in zip(arrays, grown, strict=True)
     ]
-    scopes = [*chain(*noted)] or [origin_of(first)]
+    # Release 0.4 noted no scope, and a copy of one variable does not know which was first.
+    scopes = [*chain(*noted), *[origin_of(first)] * (not noted[0])]
     trial = pool.transaction()
     trial._keys = [
         _keys.Key(subject, group or first.name, text, arrays, it) for it in dict.fromkeys(scopes)
