@@ -1273,6 +1273,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [FLT2](bug-FLT2-a-term-could-not-go-back.md) | A field that was saved alone could not be rolled back |
 | [FLT4](bug-FLT4-a-copy-inherited-the-wrong-use.md) | A copy inherited the wrong use of a key |
 | [FLT8](bug-FLT8-a-copy-hid-the-keys-of-0-4.md) | A copy of one variable hid the keys of 0.4 |
+| [FLT10](bug-FLT10-counts-in-the-group-above.md) | A restore missed a ragged array's counts in the group above |
+| [FLT11](bug-FLT11-an-integer-scale-with-a-fill-value.md) | An integer scale with a fill value could not be read |
+| [FLT12](bug-FLT12-a-lone-scale-rounded-times.md) | Times with a scale and no offset were rounded |
 
 The designs and checks that several of them share:
 

@@ -24,3 +24,4 @@ While a pool is rolled, the non-voters of release 0.4 vouch for nothing.
 
 **Tests.** `recovery_poll::tests::rkd2_*` in the consensus crate. The simulation's pools of five from seed 17,000,000 on end with this fault, and catch the planted bug `TrustedThirdLog`.
 Three consensus tests empty two voters of a pool of five in a power cut, and forbade any stop. They now allow one in just that case (`may_rest_on_one_disk`), and still no loss.
+So do `test_forced_recovery.py`, which now requires the stop there and none with one empty disk or eight nodes, `test_drives.py`, and the recorder's power cut, which excuses no loss for it.

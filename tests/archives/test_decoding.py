@@ -69,3 +69,19 @@ def test_xarray_gives_the_pools_values_for_a_store(pool, folder, how, case):
     }
     store = stored(pool, how, folder, *cases[case])
     xr.testing.assert_equal(xr.open_zarr(store).load(), opened(pool, "d"))
+
+
+def test_an_integer_scale_may_have_a_fill_value(pool):
+    """FLT11."""
+    attrs = {"scale_factor": np.int16(10), "_FillValue": np.int16(-1)}
+    pool.create("d/v", 2, "i2", dims=["x"], attrs=attrs)[:] = [30000, -1]
+    values = xr.load_dataset("d", engine="saltpan", pool=pool).v.values
+    np.testing.assert_array_equal(values, [300000, np.nan])
+
+
+def test_times_with_a_scale_and_no_offset_are_not_rounded(pool):
+    """FLT12."""
+    attrs = {"scale_factor": np.float32(1), "units": "seconds since 1970-01-01"}
+    pool.create("d/t", 3, "i4", dims=["x"], attrs=attrs)[:] = 1_700_000_001 + np.arange(3)
+    times = xr.load_dataset("d", engine="saltpan", pool=pool).t.values
+    assert times.astype("M8[s]").astype(int).tolist() == [*range(1_700_000_001, 1_700_000_004)]

@@ -395,6 +395,14 @@ class Nemesis:
         for n in wiped:
             shutil.rmtree(cluster.dir / f"node-{n}")
         cluster.start(*self.draw.sample(cluster.nodes, len(cluster.nodes)))
+        if len(wiped) == 2 and len(cluster.nodes) == 5:
+            # Three disks cannot prove that none is old. It is not logged, so no loss is excused.
+            def is_accepted():
+                done = cluster.run(cluster.nodes[0], "doubts", "accept", "--everyone")
+                return bool(done) and not done.returncode
+
+            self.await_protection()
+            self.expect(self.within(60, is_accepted), 86, "`doubts accept` failed for a minute")
 
     def last_power_cut(self):
         self.power_cut(2)

@@ -101,7 +101,8 @@ def test_restoring_a_strangers_array_does_not_change_the_owners_attributes(
     planted = pool.open("d/z").attrs.copy()
     with be(STRANGER) as theirs:
         theirs.create_snapshot("mine", "d")  # It has only what they may read.
-        housekeeping.back_up(theirs, "d", public_dir / "mine", snapshot="mine")
+        with pytest.raises(OSError, match="has all but 'd/v'"):
+            housekeeping.back_up(theirs, "d", public_dir / "mine", snapshot="mine")
     if case == "backup that claims the group":
         with editing_manifest(public_dir / "mine") as manifest:
             manifest["groups"][0] |= {"attrs": json.dumps(FORGED), "owner": STRANGER, "mode": 0o777}

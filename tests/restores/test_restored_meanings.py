@@ -35,6 +35,18 @@ def test_samples_stay_with_their_stations(pool: saltpan.Pool, name: str, is_inde
         restore_snapshot(pool, "s", name)
 
 
+def test_counts_in_the_group_above_count_too(pool: saltpan.Pool) -> None:
+    """FLT10."""
+    counts = pool.create("d/counts", 2, "i4", dims=["station"], attrs={"sample_dimension": "obs"})
+    counts[:] = [2, 1]
+    pool.create("d/inner/v", 3, dims=["obs"])
+    pool.create_snapshot("s", "d")
+    assert restore_snapshot(pool, "s", "d/inner/v") == ["d/inner/v"]
+    counts[:] = [1, 2]
+    with pytest.raises(ValueError, match="d/counts"):
+        restore_snapshot(pool, "s", "d/inner/v")
+
+
 def with_meaning(kind: str, value: int, names: str) -> xr.Dataset:
     mapping = {"grid_mapping_name": "transverse_mercator", "longitude_of_central_meridian": value}
     meanings: dict[str, Any] = {

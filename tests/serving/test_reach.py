@@ -311,3 +311,16 @@ def test_a_new_server_refuses_a_private_array_that_was_moved_to_its_name(
     except AssertionError as error:
         refusal = str(error)
     assert "moved it there" in refusal
+
+
+@pytest.mark.open_bug("PRV6")
+@pytest.mark.usefixtures("second_user")
+def test_a_variable_that_a_team_member_has_added_is_served(stand_ins):
+    with acting(stand_ins, ALICE) as alice:
+        write_step(alice, "run")
+        for name in ("run", "run/level"):
+            alice.chown(name, group=OCEAN), alice.chmod(name, 0o770)
+    with acting(stand_ins, BOB) as bob:
+        bob.create("run/his", 3, mode=0o660).chown(group=OCEAN)
+    with served(stand_ins, "run") as server:
+        assert "his" in root_of(server)[0]

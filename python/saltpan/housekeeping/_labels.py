@@ -79,7 +79,9 @@ class _Labels:
         coordinates = self._coordinates_of(self._party(name))
         labels = {*self._listed_by(name)}
         is_variable = own not in coordinates and own not in dims
-        for pointer, samples, instances in self._pointers_of(self._party(name)):
+        parties = map(self._party, (name, *ancestors_of(name)))
+        pointers = (self._pointers_of(it) for it in dict.fromkeys(parties) if it in self._peers)
+        for pointer, samples, instances in chain(*pointers):
             if samples and samples <= dims:
                 labels, dims = labels | {pointer}, dims | instances
         labels |= dims
@@ -106,7 +108,8 @@ class _Labels:
 
     def _party(self, name: str) -> tuple[str, int | None]:
         home = parent_of(name)
-        return home, self._tree.arrays[name].owner if home in self._tree.folders else None
+        entry = self._tree.arrays.get(name)
+        return home, entry.owner if entry and home in self._tree.folders else None
 
     def _coordinates_of(self, party: tuple[str, int | None]) -> dict[str, set[str]]:
         if party not in self._coordinates:

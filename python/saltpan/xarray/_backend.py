@@ -236,10 +236,13 @@ def _widen_packing(raw: xr.Variable) -> dict[str, Any]:
     kinds = {np.asarray(it).dtype.kind if np.size(it) == 1 else "" for it in packing.values()}
     is_time = " since " in str(raw.attrs.get("units")) and raw.dtype.str[1:] in ("i4", "u4")
     overflows = raw.dtype.kind in "iu" and kinds <= {*"iu"}
-    rounds = is_time and len(packing) == 2 and kinds == {"f"}
+    rounds = is_time and kinds == {"f"}
     if not (overflows or rounds):
         return {}
-    raw.attrs = raw.attrs | {key: np.asarray(it).item() for key, it in packing.items()}
+    widened = {key: np.asarray(it).item() for key, it in packing.items()}
+    if raw.attrs.keys() & {"_FillValue", "missing_value"}:  # Only a float can hold NaN.
+        widened = {key: float(it) for key, it in widened.items()}
+    raw.attrs = raw.attrs | widened
     return packing
 
 
