@@ -78,7 +78,11 @@ def restart_without(cluster, *wiped):
     cluster.start(*cluster.nodes)
     wait_until(cluster.is_protected, "the pool to restart")
     if len(wiped) == 2:
-        cluster.accept(0)  # Three disks cannot prove that none of them is old.
+        # Three disks cannot prove that none of them is old.
+        with pytest.raises(saltpan.InDoubt) as stop:
+            fill(cluster, "stopped")
+        assert stop.value.name is None
+        cluster.accept(0)
 
 
 @pytest.mark.parametrize("how", faults.TAMPERINGS)
