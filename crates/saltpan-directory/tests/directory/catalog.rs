@@ -251,6 +251,9 @@ fn a_table_of_receipts_is_its_users_and_lasts_as_long_as_its_array() {
     let stage = pool.create(spec(&name, &[10]));
     let is_kept = |pool: &mut Pool| {
         pool.must(Command::Maintenance(Maintenance::SetDate { unix_s: 999 * 24 * 3600 }));
+        for _ in 0..25 {
+            pool.must(Command::Maintenance(Maintenance::Tick { elapsed_s: 3600 }));
+        }
         pool.must(Command::Maintenance(Maintenance::DeleteAbandoned { stage }));
         pool.directory.query(&Query::Array { name: name.clone() }).is_ok()
     };
