@@ -139,7 +139,9 @@ impl Agent {
                 Ok(name)
             }
             Ok(Err(Error { reason: Some(Reason::InDoubt), name: None, .. })) => {
-                if !self.ledger.lock().may_rest_on_one_disk {
+                if self.ledger.lock().may_rest_on_one_disk {
+                    self.ledger.lock().stops_on_one_disk += 1;
+                } else {
                     assert!(self.ledger.lock().is_forced, "stopped without an operator's word");
                     self.ledger.lock().stops += 1;
                 }

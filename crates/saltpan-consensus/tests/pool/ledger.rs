@@ -20,8 +20,9 @@ pub struct Ledger {
     /// returned. Nothing else may stop a write, but for the following.
     pub is_forced: bool,
     /// Two of a pool of five have lost their logs. A restart may then stop the user, and must still
-    /// lose nothing. Such a stop is not counted.
+    /// lose nothing. Such a stop is counted apart.
     pub may_rest_on_one_disk: bool,
+    pub stops_on_one_disk: u64,
     pub reads_checked: u64,
     /// Stops the background writers.
     pub is_closed: bool,

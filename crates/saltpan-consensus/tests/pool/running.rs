@@ -355,6 +355,8 @@ fn a_failed_sync_is_never_acknowledged() {
         pool.ledger.lock().may_rest_on_one_disk = true;
         pool.start_all(pool.all()).await;
         pool.await_health(seconds(15)).await;
+        pool.write(0, seconds(5)).await.unwrap();
+        assert!(pool.ledger.lock().stops_on_one_disk > 0, "three disks were taken for proof");
     });
 }
 
