@@ -143,22 +143,30 @@ fn every_commit_of_a_barrier_succeeds_at_an_overloaded_directory() {
     });
 }
 
-/// Writes what takes the network 20 s, and commits, `after` losing a holder if that is given.
-/// What has been confirmed must survive two more losses.
-fn commit_a_long_write(after: Option<Duration>) -> Result<()> {
+const BYTES_PER_S: u64 = 2 << 20;
+
+/// A holder dies `before_end` the end call, and the network then carries `bytes_per_s` to each node.
+struct Loss {
+    before_end: Duration,
+    bytes_per_s: u64,
+}
+
+/// Writes what takes the network 20 s, and commits. What has been confirmed must survive two more losses.
+fn commit_a_long_write(loss: Option<Loss>) -> Result<()> {
     const BYTES: usize = 120 << 20;
     World::run(0, async |world| {
         let (pool, nodes) = Pool::found(world, 5, |it| it).await;
         create(&nodes[0].engine, BYTES).await;
-        pool.limit_bandwidth(2 << 20);
+        pool.limit_bandwidth(BYTES_PER_S);
         let txn = begin(&nodes[0].engine, Intent::Write, 0..BYTES).await.unwrap();
         for at in (0..BYTES as u64).step_by(1 << 20) {
             txn.write(0, &[(at, &vec![1; 1 << 20])]).await.unwrap();
         }
         sleep(Duration::from_secs(30)).await;
-        if let Some(after) = after {
+        if let Some(Loss { before_end, bytes_per_s }) = loss {
             nodes[4].host.kill();
-            sleep(after).await;
+            pool.limit_bandwidth(bytes_per_s);
+            sleep(before_end).await;
         }
         let (called, within) = (Instant::now(), Duration::from_secs(10));
         let ended = txn.commit(within).await.map(drop);
@@ -180,12 +188,20 @@ fn a_write_that_outlasts_an_end_call_commits() {
 
 #[test]
 fn so_it_does_if_it_has_lost_a_holder_whose_shards_have_been_made_again() {
-    commit_a_long_write(Some(Duration::from_secs(180))).unwrap();
+    let loss = Loss { before_end: Duration::from_secs(180), bytes_per_s: BYTES_PER_S };
+    commit_a_long_write(Some(loss)).unwrap();
 }
 
-/// To cut it anew for four nodes takes about as long as the end call may. Without that it would survive only one more loss.
+/// Unless it is cut anew for four nodes, it survives only one more loss.
 #[test]
-fn it_is_protected_again_or_refused_in_time_if_it_loses_a_holder_just_before_its_end() {
-    let ended = commit_a_long_write(Some(Duration::from_secs(2)));
-    assert!(matches!(ended, Ok(()) | Err(Error { kind: ErrorKind::Refused, .. })), "{ended:?}");
+fn so_it_does_if_it_loses_a_holder_just_before_its_end() {
+    let loss = Loss { before_end: Duration::from_secs(2), bytes_per_s: BYTES_PER_S };
+    commit_a_long_write(Some(loss)).unwrap();
+}
+
+#[test]
+fn it_is_refused_in_time_if_the_network_is_too_slow_to_protect_it_again() {
+    let loss = Loss { before_end: Duration::from_secs(2), bytes_per_s: BYTES_PER_S / 8 };
+    let ended = commit_a_long_write(Some(loss));
+    assert!(matches!(ended, Err(Error { kind: ErrorKind::Refused, .. })), "{ended:?}");
 }
