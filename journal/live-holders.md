@@ -12,7 +12,10 @@ No protocol can know that a holder lives when an end call returns. It can know t
 | An echo | A process that has just restarted on an empty disk answers it, while the directory still lists its last incarnation. |
 | **An acknowledgement of a shard, to a call that was sent after the end call began** | Chosen. It needs a lease, so any restart is in the log by then. Puts give it for nothing. |
 
-The node keeps one record for each peer, and has one call under way to each, so 128 ranks make two calls to a holder and not 128. Moments are a counter: in the simulation a put and a kill can share an instant.
+The node keeps one record for each peer, and has one call under way to each, so 128 ranks make one or two calls to a holder and not 128. Moments are a counter: in the simulation a put and a kill can share an instant.
+
+At first, ranks that ended together always made two. A call stood only for the ranks that were waiting when it was sent, although it was sent after all their end calls had begun. So the first rank went on a round trip before the rest, which can part it from their joint commit.
+A rank now looks at the record again when it has its turn. `packs::ranks_that_end_together_*` showed this by its count of command groups, and now counts the calls as well.
 
 ## A holder that does not answer
 

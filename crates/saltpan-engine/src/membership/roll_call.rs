@@ -41,10 +41,11 @@ impl RollCall {
     }
 
     /// Makes a `call` to a peer, one at a time. Its outcome also stands for all that were waiting when it was sent.
-    pub async fn call_in_turn(&self, peer: NodeId, call: impl Future<Output = ()>) {
+    /// None is made if, by its turn, the peer has answered one that was sent after `since`.
+    pub async fn call_in_turn(&self, peer: NodeId, since: Moment, call: impl Future<Output = ()>) {
         let (wanted_at, turn) = (self.now(), self.turns.lock().entry(peer).or_default().clone());
         let mut last_sent_at = turn.lock().await;
-        if *last_sent_at < Some(wanted_at) {
+        if *last_sent_at < Some(wanted_at) && self.answer_since(peer, since).is_none() {
             *last_sent_at = Some(self.now());
             call.await;
         }

@@ -168,6 +168,8 @@ impl Drop for Held<'_> {
     fn drop(&mut self) {
         self.txn.pins.lock().extend(self.staged.take());
         let may_have_landed = match self.sent {
+            // A part that has been staged is refused along with its batch.
+            Sent::Whole if batch_of(self.txn).is_some() => true,
             Sent::Whole => self.txn.outgoing.outcome() != Some(Outcome::Refused),
             Sent::Staging => true,
             Sent::Publish => false,
@@ -184,13 +186,16 @@ fn pin_what_landed(txn: &Transaction, low_watermark: LowWatermark) {
     let (id, uid, pid, since) = (txn.id, txn.user.uid, txn.pid, low_watermark.version);
     let written = BTreeSet::from_iter(written_arrays(txn, batch_of(txn)));
     let staged = BTreeSet::from_iter(written_arrays(txn, Some(id)));
+    let is_part = batch_of(txn).is_some();
     let find = async move |node: &Node| {
         // Nothing lands once this has been answered, even if only with the news that it is forgotten.
         let last_word = node.control.submit(Command::Refuse { txn: id }, DIRECTORY_TIMEOUT).await;
         let arrays = match last_word.ok()? {
-            Ok(Applied::Outcome(Outcome::Refused)) => staged.iter().copied().collect(),
+            Ok(Applied::Outcome(Outcome::Refused)) if !is_part => staged.iter().copied().collect(),
             Ok(Applied::Outcome(Outcome::Committed)) => written.iter().copied().collect(),
-            Err(Error { kind: ErrorKind::NotFound, reason: None, .. }) => {
+            // A refused part may have been staged in its batch, before that was refused.
+            Ok(Applied::Outcome(Outcome::Refused))
+            | Err(Error { kind: ErrorKind::NotFound, reason: None, .. }) => {
                 written.union(&staged).copied().collect()
             }
             _ => return None,
@@ -328,7 +333,7 @@ async fn hear_holders(txn: &Transaction, held: &mut Held<'_>) -> Result<()> {
     while let holders = unheard(node, held.packed.packs(), since)
         && !holders.is_empty()
     {
-        Box::pin(call(node, holders)).await;
+        Box::pin(call(node, holders, since)).await;
         let silent = unheard(node, held.packed.packs(), since);
         if !silent.is_empty() {
             silent.keys().for_each(|&holder| node.roster.suspect(holder, node.host.now()));

@@ -57,7 +57,7 @@ pub(super) fn unheard<'a>(
 }
 
 /// Calls the holders, and waits until all have answered or failed, or the last few lag. Those calls go on.
-pub(super) async fn call(node: &Arc<Node>, holders: Holders) {
+pub(super) async fn call(node: &Arc<Node>, holders: Holders, since: Moment) {
     let start = |(holder, key)| {
         let ((done, is_done), caller) = (oneshot::channel::<()>(), node.clone());
         node.host.spawn(async move {
@@ -65,7 +65,7 @@ pub(super) async fn call(node: &Arc<Node>, holders: Holders) {
                 caller.count("holders_called", 1);
                 let _ = peer::confirm(&caller, holder, key).await;
             };
-            caller.roster.roll_call.call_in_turn(holder, confirm).await;
+            caller.roster.roll_call.call_in_turn(holder, since, confirm).await;
             drop(done);
         });
         is_done
@@ -88,13 +88,13 @@ pub(super) async fn replace_silent(outgoing: &Outgoing, since: Moment) -> Result
         }
         let called = BTreeSet::from_iter(holders.keys().copied());
         let is_silent = |holder| called.contains(&holder) && !has_answered(node, holder, since);
-        Box::pin(call(node, holders.clone())).await;
+        Box::pin(call(node, holders.clone(), since)).await;
         // A call may fail while its holder is away, and only an answer stops the work of replacing it.
         let call_again = async {
             loop {
                 sleep(MAX_LAG).await;
                 let silent = holders.iter().filter(|it| is_silent(*it.0));
-                call(node, silent.map(|(&holder, &key)| (holder, key)).collect()).await;
+                call(node, silent.map(|(&holder, &key)| (holder, key)).collect(), since).await;
             }
         };
         tokio::select! {
@@ -174,7 +174,8 @@ async fn call_listed(
             || node.roster.roll_call.answer_since(*holder, since) == Some(holders[holder].0)
     };
     let unheard = || holders.iter().filter(|it| !is_heard(it.0)).map(|(&id, it)| (id, it.1));
-    call(node, unheard().collect()).await;
+    // An earlier answer may be from another incarnation than the listed one.
+    call(node, unheard().collect(), node.roster.roll_call.now()).await;
     if unheard().next().is_some() {
         let membership = node.roster.membership();
         let (failing, members) = (node.roster.failing(node.host.now()), membership.members.keys());

@@ -55,7 +55,9 @@ fn ranks_that_end_together_share_an_extent_and_those_that_abort_leave_no_trace()
             assert!((0..RANKS).all(|rank| ended[rank].is_ok() == has_committed(rank)));
             assert_eq!(total(&nodes, "packs_placed"), 1);
             assert!(total(&nodes, "extents_placed") <= 2, "the pack, and the refused rank's own");
-            assert!((2..=4).contains(&total(&nodes, "command_groups")));
+            let groups = total(&nodes, "command_groups");
+            assert!((2..=4).contains(&groups), "{groups} groups");
+            assert!(total(&nodes, "holders_called") < NODES as u64, "one call to each holder");
             nodes[6..].iter().for_each(|node| node.host.kill());
             check(&nodes[1].engine, &txns, has_committed).await;
         });
