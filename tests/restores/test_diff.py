@@ -92,7 +92,7 @@ def test_every_field_of_an_array_is_compared_or_is_no_content(pool: saltpan.Pool
     compared = {"shape", "dtype", "item_bytes", "attrs", "fill", "dims", "storage"}
     others = {"id", "name", "owner", "group", "mode", "scratch"}
     others |= {"written_bytes", "external_bytes", "shared_bytes", "modified_s", "position"}
-    others |= {"archived_bytes", "placement"}
+    others |= {"archived_bytes", "placed_at"}
     info = pool.create("a", 1, "f4")._describe()
     assert {each for each in dir(info) if not each.startswith("_")} == compared | others
 
