@@ -71,7 +71,9 @@ def test_drives_that_are_lost_under_load_are_repaired_and_their_nodes_go_on():
         for drive in drives_of(nodes, 3) + drives_of(nodes, 4):
             shutil.rmtree(drive)
         nodes.up()
-        nodes.command("doubts", "accept")  # Three of five disks cannot prove that none is old.
+        with pytest.raises(saltpan.InDoubt):  # Three of five disks cannot prove that none is old.
+            check(nodes, 0)
+        nodes.command("doubts", "accept")
         nodes.wait_for_health()
         # A node also does without its first drive, and the replica on it.
         nodes.kill(0)

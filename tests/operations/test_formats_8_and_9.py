@@ -5,16 +5,31 @@ The makers in `formats` wrote the pools under those commits, and saved what they
 
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
+import saltpan
 from formats.releases import NODES, OldPool, check_contents, old_pool
-from security.users import ALICE, BOB, CAROL, acting, seen
+from security import users
+from security.users import ALICE, BOB, CAROL, acting
 from standins import COMMAND
 
 KILLED = ["bfc7fe74-killed", "406616a7-killed", "668aae01-killed"]
 STOPPED = ["bfc7fe74-stopped", "668aae01-stopped"]
+
+
+def seen(pool: saltpan.Pool, name: str, snapshot: str | None = None) -> set[float]:
+    """Just after a start, the pool neither gives nor refuses a replaced array (SHR6)."""
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            return users.seen(pool, name, snapshot)
+        except saltpan.Unavailable as error:
+            if "who holds" not in str(error) or time.monotonic() > deadline:
+                raise
+        time.sleep(0.2)
 
 
 def upgrade_and_start(old: OldPool) -> None:

@@ -394,15 +394,14 @@ class Nemesis:
         cluster.kill(*cluster.nodes)
         for n in wiped:
             shutil.rmtree(cluster.dir / f"node-{n}")
+        start = now()
         cluster.start(*self.draw.sample(cluster.nodes, len(cluster.nodes)))
-        if len(wiped) == 2 and len(cluster.nodes) == 5:
-            # Three disks cannot prove that none is old. It is not logged, so no loss is excused.
-            def is_accepted():
-                done = cluster.run(cluster.nodes[0], "doubts", "accept", "--everyone")
-                return bool(done) and not done.returncode
-
+        if len(wiped) == 2 and len(cluster.nodes) == 5:  # Three disks may all be old.
+            cluster.forced_at = start
             self.await_protection()
-            self.expect(self.within(60, is_accepted), 86, "`doubts accept` failed for a minute")
+            is_accepted = self.within(60, lambda: cluster.accept(cluster.nodes[0]))
+            self.expect(is_accepted, 86, "`doubts accept` failed for a minute")
+            self.log(unproved=wiped, t0=start, t1=now())
 
     def last_power_cut(self):
         self.power_cut(2)

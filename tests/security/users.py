@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import time
 from collections.abc import Iterator
 
 import numpy as np
@@ -40,15 +39,8 @@ def write_step(pool: saltpan.Pool, name: str, value: float = 7, **options: objec
 
 def seen(pool: saltpan.Pool, name: str, snapshot: str | None = None) -> set[float]:
     """The values that a user gets from an array. None, if they are refused."""
-    deadline = time.monotonic() + 30
-    while True:
-        try:
-            array = pool.open_snapshot(snapshot)[name] if snapshot else pool.open(name)
-            return {*array[...].ravel().tolist()}
-        except (saltpan.PermissionDenied, saltpan.NotFound):
-            return set()
-        except saltpan.Unavailable as error:
-            # Just after a restart, the pool neither gives nor refuses a replaced array.
-            if "who holds" not in str(error) or time.monotonic() > deadline:
-                raise
-        time.sleep(0.2)
+    try:
+        array = pool.open_snapshot(snapshot)[name] if snapshot else pool.open(name)
+        return {*array[...].ravel().tolist()}
+    except (saltpan.PermissionDenied, saltpan.NotFound):
+        return set()
