@@ -831,7 +831,10 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K108](bug-K108-lost-output-was-not-noticed.md) | A restart did not notice that committed output was lost |
 | [K116](bug-K116-unseen-writes-were-made-twice.md) | Writes that the library did not see were made twice |
 | [K117](bug-K117-sizes-and-dates-were-no-inputs.md) | A file's size or date was no input |
-| [K118](bug-K118-an-open-input-started-again.md) | A restart read an open input from its start again |
+| [K118](bug-K118-an-open-input-started-again.md) | A restart reads an open input from its start again (open, with PRV4) |
+| [PRV1](bug-PRV1-records-were-skipped-twice.md) | A restart moved an input under a program that skips to its record |
+| [PRV2](bug-PRV2-an-unread-input-was-rewound.md) | A restart rewound a text input that no step had read |
+| [PRV3](bug-PRV3-a-climatology-was-refused.md) | A restart refused steps whose records wrap round |
 | [STP8](bug-STP8-old-and-new-input-rows-were-mixed.md) | A restart mixed an input's old and new values |
 | [STP9](bug-STP9-workers-arrays-were-not-followed.md) | A job was carried on over a restored array that its workers wrote |
 | [TRY1](bug-TRY1-a-solver-was-taken-for-a-future.md) | A solver was taken for a future |

@@ -46,9 +46,10 @@ A file that nothing else in the job has written is in no ledger, and its name pa
 | Refuse an input that stays open | It refuses every model that keeps its forcing open and seeks. |
 | Refuse a restart's first read that has no seek before it | GNU Fortran makes no call for `rewind` or `rec=1` at the start, and a small file is read in one call. |
 | Move every descriptor back | netCDF, C++ and Fortran remember the position and skip a seek that seems needless, so a right program would read wrong bytes. |
-| **Move streams and Python's objects, and judge the rest by their order** | Chosen. |
+| Move streams and Python's objects, and judge the rest by their order | Built, and taken out. Programs remember their place too (PRV1, PRV2), and records wrap round (PRV3). |
+| Move nothing, and judge all by their order | It keeps PRV3, and extends it to streams. |
 
-A file counts as read in order once two saves of a loop have found it further on, none further back, and it has not reached its end. After one, reading the next
+So K118 is open. In the attempt, a file counted as read in order once two saves of a loop had found it further on, none further back, and it had not reached its end. After one, reading the next
 record looks the same as reading the same record in every step. GNU Fortran's own `FTELL` sees through its buffer. C++'s buffer hides a small file's position.
 
 The first build took its baseline before Python had put a reader back. That place lies behind the end of the old buffer, so a right restart whose step read nothing was refused.

@@ -46,7 +46,6 @@ from saltpan import _native
 from saltpan._masks import hides_values
 from saltpan._repeatable import repeatable
 from saltpan._restarts import files, snapshots, stdin
-from saltpan._restarts.positions import Positions
 from saltpan._restarts.stack import Maker, Stack
 from saltpan._restarts.variables import Variables
 from saltpan._team_messages import exchange
@@ -109,7 +108,6 @@ class Team:
         "__dict__",
         "__weakref__",
         "_native",
-        "_positions",
         "_state",
         "_unloaded_state",
         "_variables",
@@ -125,7 +123,6 @@ class Team:
         if is_checked:
             files.watch()
         self._variables = Variables(native, self._state, vars(self)) if is_checked else None
-        self._positions = Positions(native)
         native.set_variables("checked")
         self.rank, self.size = native.rank, native.size
 
@@ -276,7 +273,6 @@ class Team:
         place = stack.identity() if stack else 0
         has_run = self._native.begin_loop(_connection(), count, place, save_every)
         watches_stdin = bool(stack and self._variables and "stdin" not in self._variables.transient)
-        positions = self._positions if stack and count and not self._variables else None
         is_committed = False
 
         def finish(frame: FrameType) -> None:
@@ -284,8 +280,6 @@ class Team:
             self._hand_over_state()
             if stack and self._variables and not is_committed:
                 self._variables.commit(stack, is_last=True, finish=frame)
-            if positions and not is_committed:
-                positions.commit()
             self._native.finish()
             is_committed = True
 
@@ -293,8 +287,6 @@ class Team:
             self._load_state()
             if stack and self._variables:
                 self._variables.enter(stack, read)
-            if positions:
-                positions.enter()
             self._state.enter_loop()
             if has_run:
                 self._state.restore(self._native.state(_STATE_KEY))
@@ -316,8 +308,6 @@ class Team:
                 passed = self._native.pass_step()
                 if stack and self._variables and not is_committed and not passed:
                     self._variables.commit(stack, is_last=step.number + 1 == count)
-                if positions and not is_committed and not passed:
-                    positions.commit()
                 begun = passed or self._native.next_step()
             is_committed = True
         finally:

@@ -1,4 +1,4 @@
-"""A restart follows a file by its bytes and its position, whoever in the job has touched it."""
+"""A restart follows a file by its bytes, whoever in the job has touched it."""
 
 import os
 import secrets
@@ -210,13 +210,28 @@ def test_a_file_that_only_a_static_program_writes_gets_each_step_once(stand_ins)
     assert stopped(stand_ins, stepping(UNSEEN["static"]))()[0] or Path("rows").read_text() == "0123"
 
 
-DECLARED = "team.declare_restartable(); import gzip\n"
+DECLARED = "team.declare_restartable(); import codecs, gzip\n"
+K118 = pytest.mark.open_bug("K118", raises=AssertionError)
 READERS = {
     "raw": ("f = open('in', 'rb', buffering=0)", "f.read(2)"),
     "buffered": ("f = open('in', 'rb')", "f.read(2)"),
     "text": ("f = open('in')", "f.readline()"),
     "gzip": ("f = gzip.open('in.gz', 'rt')", "f.readline()"),
+    "iterated": ("f = open('in')", "next(f)"),
+    "descriptor": ("f = os.open('in', 0)", "os.read(f, 2)"),
+    "codecs": ("f = codecs.open('in', encoding='latin1')", "f.readline()"),
+    "opened in a step": ("f = None", "(f := f or open('in')).readline()"),
+}
+SEEKERS = {
     "seeking": ("f = open('in')", "f.seek(2 * n) * '' + next(f)"),
+    "counting": (
+        "f, taken = open('in'), []",
+        "[taken.append(f.readline()) for _ in range(len(taken), n + 1)] and taken[n]",
+    ),
+    "relative": (
+        "f, at = open('in', 'rb'), 0",
+        "(f.seek(2 * n - at, 1), at := 2 * n + 2) and f.read(2)",
+    ),
 }
 
 
@@ -227,29 +242,37 @@ def reading(stand_ins, opens: str, read: str) -> tuple[int, str]:
     return stopped(stand_ins, stepping(body, DECLARED + opens))()
 
 
+@K118
 @pytest.mark.parametrize("how", READERS)
-def test_an_input_that_stays_open_is_read_on_from_its_place(stand_ins, how):
-    """K118."""
-    assert reading(stand_ins, *READERS[how])[0] == 0
+def test_an_input_that_stays_open_is_read_on_from_its_place_or_refused(stand_ins, how):
+    """PRV4 is the last two."""
+    status, words = reading(stand_ins, *READERS[how])
+    assert "cannot be restarted" in words if status else Path("out").read_text() == "1234"
+
+
+@pytest.mark.parametrize("how", SEEKERS)
+def test_a_step_that_finds_its_own_record_gets_it(stand_ins, how):
+    """PRV1."""
+    assert reading(stand_ins, *SEEKERS[how])[0] == 0
     assert Path("out").read_text() == "1234"
 
 
-@pytest.mark.parametrize(
-    "reader",
-    [("f = open('in')", "next(f)"), ("f = os.open('in', 0)", "os.read(f, 2)")],
-    ids=["iterated", "descriptor"],
-)
-def test_an_input_that_cannot_be_put_back_is_refused(stand_ins, reader):
-    """K118."""
-    assert "seek to its own record" in reading(stand_ins, *reader)[1]
+def test_an_input_that_no_step_has_read_is_left_in_its_place(stand_ins):
+    """PRV2."""
+    Path("in").write_text("header\nrow\n")
+    *command, code = stepping("pass", DECLARED + "f = open('in'); next(f)")
+    code += "\nwith open('out', 'w') as out: out.write(f.readline())"
+    assert stopped(stand_ins, [*command, code])()[0] == 0
+    assert Path("out").read_text() == "row\n"
 
 
-@pytest.mark.open_bug("K118", raises=AssertionError)
-def test_a_descriptor_that_only_one_step_has_read_is_not_read_again(stand_ins):
+def test_steps_may_seek_to_records_that_wrap_round(stand_ins):
+    """PRV3."""
     Path("in").write_text("12345")
-    body = "with open('out', 'ab') as out: out.write(os.read(f, 1))"
-    carry_on = stopped(stand_ins, stepping(body, DECLARED + "f = os.open('in', 0)", dies_in=1))
-    assert carry_on()[0] or Path("out").read_text() == "1234"
+    body = "os.lseek(f, n % 3, 0)\nwith open('out', 'ab') as out: out.write(os.read(f, 1))"
+    program = stepping(body, DECLARED + "f = os.open('in', 0)", steps=5, dies_in=3)
+    assert stopped(stand_ins, program)()[0] == 0
+    assert Path("out").read_text() == "12312"
 
 
 C = """#include <saltpan.h>
@@ -257,24 +280,26 @@ C = """#include <saltpan.h>
 #include <stdlib.h>
 #define CHECK(call) ((call) ? fprintf(stderr, "%s\\n", saltpan_last_error()), exit(1) : (void)0)
 int main(void) {
-    saltpan_pool *pool; saltpan_team *team; int64_t step, record;
+    saltpan_pool *pool; saltpan_team *team; int64_t step, record, taken = 0;
     FILE *in = fopen("in", "rb"), *out;
     CHECK(saltpan_connect(&pool));
     CHECK(saltpan_team_join(pool, &team));
     CHECK(saltpan_declare_restartable(team));
     CHECK(saltpan_steps(team, 4));
     while (CHECK(saltpan_next_step(team, &step)), step >= 0) {
-        if (fread(&record, 8, 1, in) != 1) return 1;
+        do if (fread(&record, 8, 1, in) != 1) return 1;
+        while (COUNTS && ++taken <= step);
         fprintf(out = fopen("out", "a"), "%d", (int)record);
         fclose(out);
     }
 }"""
 
 
-def test_a_stream_of_c_is_read_on_from_its_place(stand_ins):
-    """K118."""
+@pytest.mark.parametrize("counts", [pytest.param(0, marks=K118), 1], ids=["in order", "counting"])
+def test_a_stream_of_c_gives_each_step_its_record(stand_ins, counts):
+    """PRV1 is the one that counts."""
     Path("in").write_bytes(struct.pack("<4q", 1, 2, 3, 4))
-    build("job.c", C, *stand_ins.command("flags").stdout.split())
+    build("job.c", C, f"-DCOUNTS={counts}", *stand_ins.command("flags").stdout.split())
     with restartable(stand_ins, 1, ["./a.out"], "--restart-every", 1) as job:
         job.finish()
     assert Path("out").read_text() == "1234"
@@ -301,7 +326,7 @@ end program
 @pytest.mark.parametrize(
     ("opens", "read", "lines"),
     [
-        ("", "read(in, *)", None),
+        pytest.param("", "read(in, *)", None, marks=K118),
         ("", "rewind(in); read(in, *)", "11111"),
         (", access='direct', recl=2, form='formatted'", "read(in, '(i1)', rec=step)", "12345"),
         (", access='stream', form='formatted'", "read(in, *, pos=2 * step - 1)", "12345"),
@@ -309,7 +334,6 @@ end program
     ids=["in order", "rewound", "direct", "stream"],
 )
 def test_a_unit_of_fortran_is_not_read_from_its_start_again(stand_ins, opens, read, lines):
-    """K118."""
     Path("in").write_text("1\n2\n3\n4\n5\n6\n")
     Path("job.f90").write_text(FORTRAN.format(opens=opens, read=read))
     flags = stand_ins.command("flags", "--fortran").stdout.split()
@@ -341,14 +365,6 @@ def test_a_size_that_a_child_has_taken_is_an_input(stand_ins):
     Path("rows").write_text("")
     look = "subprocess.check_output(['stat', '--format=%s', 'rows'])"
     assert stopped(stand_ins, stepping(APPENDS["python"], look))()[0]
-
-
-def test_a_reader_that_is_put_back_behind_its_old_buffer_has_not_gone_back(stand_ins):
-    Path("in").write_bytes(b"".join(bytes([it]) * 10_000 for it in range(9)))
-    body = "n == 3 or Path(f'{n}').write_bytes(bytes({*f.read(5000), *f.read(5000)}))"
-    program = stepping(body, DECLARED + "f = open('in', 'rb')", steps=5, dies_in=3)
-    assert stopped(stand_ins, program)()[0] == 0
-    assert Path("4").read_bytes() == b"\3"
 
 
 def test_a_mapped_output_keeps_its_extended_attributes(stand_ins):

@@ -17,7 +17,6 @@ use crate::ledger::Head;
 use crate::outputs::Outputs;
 use crate::overtaking::PastReads;
 use crate::pins::Changes;
-use crate::positions::Moved;
 use crate::shared_outputs::Corrections;
 use crate::targets::Targets;
 use crate::trail::Trail;
@@ -30,7 +29,7 @@ use saltpan_client::{
 pub type State = BTreeMap<String, Vec<u8>>;
 
 /// What the library itself keeps in a rank's state, under a key that no program can give.
-pub(crate) type Notes = (Details, Outputs, Moved);
+pub(crate) type Notes = (Details, Outputs);
 const NOTES_KEY: &str = "\0notes";
 
 /// A rank's part of a checkpoint.
@@ -58,16 +57,12 @@ pub(crate) fn correct_outputs(part: &mut Vec<u8>, corrections: &Corrections) -> 
 fn decode_state(mut part: &[u8]) -> Result<(State, Trail, Inputs, Notes)> {
     let rest = &mut part;
     let mut state: State = take(rest)?.unwrap_or_default();
-    let notes = state.remove(NOTES_KEY).unwrap_or_default();
-    let notes = &mut &notes[..];
-    // Release 0.4 neither writes nor keeps the last.
-    let ((details, outputs), moved) =
-        (take(notes)?.unwrap_or_default(), take(notes)?.unwrap_or_default());
+    let notes = take(&mut &state.remove(NOTES_KEY).unwrap_or_default()[..])?;
     Ok((
         state,
         take(rest)?.unwrap_or_default(),
         take(rest)?.unwrap_or_default(),
-        (details, outputs, moved),
+        notes.unwrap_or_default(),
     ))
 }
 

@@ -29,7 +29,6 @@ mod outputs;
 mod overtaking;
 mod own_appends;
 mod pins;
-mod positions;
 pub mod record;
 mod requeue;
 mod rights;

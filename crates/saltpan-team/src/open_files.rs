@@ -1,11 +1,11 @@
-//! The files that processes have open or mapped, as `/proc` shows them.
+//! The files that processes have open or mapped for writing, as `/proc` shows them.
 
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-/// A descriptor of a named, regular file.
+/// A descriptor through which a named, regular file can be written.
 pub(crate) struct Descriptor {
     pub number: i32,
     /// It has no symbolic link in it.
@@ -20,21 +20,11 @@ fn is_named_file(path: &Path) -> bool {
     crate::unlogged::unlogged(|| path.metadata()).is_ok_and(|it| it.is_file() && it.nlink() > 0)
 }
 
-/// Those through which a file can be written.
 pub(crate) fn descriptors(pid: u32) -> impl Iterator<Item = Descriptor> {
-    opened(pid, true)
-}
-
-/// Those through which one can only be read.
-pub(crate) fn readers(pid: u32) -> impl Iterator<Item = Descriptor> {
-    opened(pid, false)
-}
-
-fn opened(pid: u32, to_write: bool) -> impl Iterator<Item = Descriptor> {
-    entries(format!("/proc/{pid}/fd")).filter_map(move |link| {
+    entries(format!("/proc/{pid}/fd")).filter_map(|link| {
         // The link's own mode says how the file was opened.
         let writes = link.symlink_metadata().ok()?.mode() & libc::S_IWUSR != 0;
-        (writes == to_write && is_named_file(&link)).then_some(())?;
+        (writes && is_named_file(&link)).then_some(())?;
         let number = link.file_name()?.to_str()?.parse().ok()?;
         Some(Descriptor { number, path: link.read_link().ok()? })
     })

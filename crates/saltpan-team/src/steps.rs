@@ -18,7 +18,6 @@ use crate::inputs::{self, Inputs, Opening};
 use crate::ledger::{self, Ledger};
 use crate::looks::{self, Looks};
 use crate::overtaking::{self, Report, Watch};
-use crate::positions::Positions;
 use crate::record::{Fence, Phase, Plan, Record};
 use crate::requeue::Run;
 use crate::shared_outputs::{self, FileReport};
@@ -128,7 +127,6 @@ pub(crate) struct Steps {
     undo: Option<UndoLogs>,
     /// Rank 0 of a restartable job has one.
     ledger: Option<Ledger>,
-    positions: Positions,
     /// Rank 0 has all ranks'.
     looks: Looks,
 }
@@ -164,7 +162,6 @@ impl Steps {
             opening: Opening::default(),
             undo: None,
             ledger: None,
-            positions: Positions::default(),
             looks: Looks::default(),
         };
         if steps.is_restartable {
@@ -225,7 +222,6 @@ impl Steps {
         self.opening = checkpoint.opening()?;
         inputs::restore(seen, notes.0, self.opening.clone());
         outputs::restore(notes.1);
-        self.positions.moved = notes.2;
         (self.progress, self.fence) = (progress, Some((fence, checkpoint.version())));
         let attempt = match &self.keeping {
             Keeping::Launcher { team, .. } => Plan::attempt_of(team),
@@ -341,9 +337,6 @@ impl Steps {
             ));
         }
         outputs::check_outside()?;
-        if self.variables == Variables::Declared {
-            self.positions.enter(self.loops);
-        }
         if has_run && !self.is_behind() {
             exit::set_behind(false);
             file_log::end_replay();
@@ -563,13 +556,10 @@ impl Steps {
     /// Fails if the step that ends, or the code before a loop's first, has broken the rules for files.
     fn check_files(&mut self, channel: &mut Channel) -> Result<()> {
         let checked = match self.position {
-            Position::Open(_) if self.is_restartable => outputs::end_step()
-                .and_then(|()| guard::note_workers_parts())
-                .and_then(|()| self.positions.end_step()),
-            Position::Entered if self.is_restartable => {
-                self.positions.begin_steps();
-                outputs::check_outside()
+            Position::Open(_) if self.is_restartable => {
+                outputs::end_step().and_then(|()| guard::note_workers_parts())
             }
+            Position::Entered if self.is_restartable => outputs::check_outside(),
             _ => Ok(()),
         };
         checked.map_err(|problem| self.refuse_step(channel, &problem))
@@ -583,7 +573,7 @@ impl Steps {
 
     fn vote(&mut self, finishes: bool) -> Result<Vote> {
         let (seen, details) = inputs::recorded();
-        let notes = (details, outputs::recorded(), self.positions.moved.clone());
+        let notes = (details, outputs::recorded());
         let state = checkpoint::encode_state(&self.state, &self.trail, &seen, &notes);
         let problem = match self.position {
             Position::Outside => return Err(no_step()),

@@ -164,11 +164,6 @@ def _followed(given: Any) -> str | None:
     return None if is_code or path.startswith(_SYSTEM) or path.endswith(_OF_SQLITE) else path
 
 
-def is_followed(path: str) -> bool:
-    """Whether a file may be a job's input, and is no library's own."""
-    return _followed(path) is not None
-
-
 def _note_open(given: Any, flags: int) -> None:
     if _is_in_loop or not (path := _followed(given)):
         return
