@@ -892,6 +892,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [REP6](bug-REP6-a-short-blosc-chunk.md) | An import read past the end of a short Blosc chunk |
 | [REP8](bug-REP8-nczarr-bytes-and-characters.md) | An NCZarr store with a byte or a character was refused whole |
 | [REP5](bug-REP5-compressed-nczarr-scrambled.md) | A compressed Zarr store of libnetcdf's came in as garbage |
+| [FLT6](bug-FLT6-zarrs-shuffle-taken-for-libnetcdfs.md) | Zarr's own shuffle of size 0 came in as garbage |
 | [REP3](bug-REP3-an-axis-without-a-scale.md) | An HDF5 file with a scale on only some axes, or in a sibling group, could not be imported |
 | [REP2](bug-REP2-a-scale-without-values.md) | An import died of SIGSEGV on an HDF5 scale with no values |
 | [REP1](bug-REP1-hdf5-cut-to-its-scale.md) | An import cut an HDF5 dataset to the length of its dimension scale |
@@ -900,6 +901,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 | [K103](bug-K103-archive-under-an-empty-mount-point.md) | `saltpan up --archive` took an empty mount point for the archive |
 | [K102](bug-K102-a-copy-deletes-the-originals-store.md) | A copy of stand-ins deleted the store that was its original's only copy |
 | [K110](bug-K110-snapshots-rest-on-files-that-may-go.md) | `stage --keep` and `archive` said nothing of snapshots and clones that needed the files |
+| [FLT5](bug-FLT5-a-retry-freed-a-snapshots-files.md) | The retry of `stage --keep` freed files that a snapshot needed (in part still open) |
 | [TIR14](bug-TIR14-keep-without-a-last-look.md) | `stage --keep` succeeded although bytes rested on files again |
 | [SIB6](bug-SIB6-export-over-a-linked-store.md) | An export replaced a Zarr store that was hard-linked to one in place |
 | [TIR8](bug-TIR8-export-through-a-hard-link.md) | An export replaced another hard link of a file in place |

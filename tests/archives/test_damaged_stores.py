@@ -12,14 +12,14 @@ from saltpan.transfer import archive
 from standins import wait_until
 
 
-def spoil_a_chunk(stand_ins, pool):
-    """Archives the array `a`, and has a read find its second chunk gone. Returns the undo."""
+def spoil_a_chunk(stand_ins, pool, name="a"):
+    """Archives an array, and has a read find its second chunk gone. Returns the undo."""
     chunks = sorted(
-        it for it in Path(archive(pool, "a", to="files").url).glob("**/c/**/*") if it.is_file()
+        it for it in Path(archive(pool, name, to="files").url).glob("**/c/**/*") if it.is_file()
     )
     chunks[1].rename(aside := chunks[1].with_name("aside"))
     with pytest.raises(saltpan.RangeLost):
-        pool.open("a")[:]
+        pool.open(name)[:]
     wait_until(lambda: stand_ins.status()["health"] == "data lost", "the loss to be reported")
     return lambda: aside.rename(chunks[1])
 

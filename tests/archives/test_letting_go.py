@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ from archives.sources import field, run_of, write
 from saltpan._staging import Stage
 from saltpan.transfer import archive, export_dataset, import_dataset, import_files, stage
 from saltpan.transfer.in_place import staging
+from saltpan.transfer.in_place.release import releasing
 from standins import StandIns, wait_until
 
 APPEND = {"along": "time", "append": True, "in_place": True, "overlap": "last"}
@@ -259,3 +261,33 @@ def test_grd1_a_suggested_command_acts_on_the_name_that_it_was_given(
     command = re.findall("`(saltpan rm .*?)`", str(raised.value))[0]
     subprocess.run(command, shell=True, env=stand_ins.env, check=True)
     assert ("ocean/temp" in pool, f"{name}/temp" in pool) == (True, False)
+
+
+@pytest.mark.open_bug("FLT5", cases=["import"], shows="often")
+@pytest.mark.parametrize("way", ["keep", "archive"])
+@pytest.mark.parametrize("other", ["snapshot", "clone", "import"])
+def test_flt5_the_repeat_of_a_release_that_others_overtook_is_refused(pool, folder, way, other):
+    import_files(pool, [path := write(run := run_of(6), folder / "a.nc")], "d", in_place=True)
+    with pytest.raises(saltpan.Unavailable, match="took them up meanwhile"):  # noqa: PT012, SIM117
+        with releasing(pool, "d", leave_others=False):
+            if other == "snapshot":
+                pool.create_snapshot("nightly", "d")
+            elif other == "clone":
+                pool.clone("d", "d2")
+            else:
+                import_files(pool, [path], "d2", in_place=True)
+            _release(pool, way, "d", leave_others=True)
+    time.sleep(2)  # For the collection of what `d` has let go.
+    refusal = ""
+    try:
+        _release(pool, way, "d")
+    except ValueError as error:
+        refusal = str(error)
+    assert "also needed by" in refusal
+    if other == "snapshot":
+        pool.delete_snapshot("nightly")
+    else:
+        pool.delete("d2", recursive=True)
+    _release(pool, way, "d")
+    path.unlink()
+    np.testing.assert_array_equal(pool.open("d/temp")[:], run.temp)

@@ -281,6 +281,22 @@ def test_an_owners_chmod_reaches_their_own_server(stand_ins, pool):
         assert get(f"{server.url}/table/c/0")[0] == 592
 
 
+@pytest.mark.open_bug("PRV5")
+@pytest.mark.parametrize("case", ["array", "group", "control"])
+def test_a_server_stops_when_its_owner_closes_the_served_name(stand_ins, pool, case):
+    pool.create_group("report", mode=0o755)
+    (table := pool.create("report/table", 3, "u1", mode=0o644))[:] = 7
+    with served(stand_ins, "report/table" if case == "array" else "report") as server:
+        if get(f"{server.url}/table/c/0") != (200, bytes([7, 7, 7])):
+            pytest.fail("it was not served at first")
+        pool.chmod("report/table", 0o600)
+        if case == "group":
+            pool.chmod("report", 0o700)
+        table[:] = 9
+        url = server.newest() if get(server.latest)[0] == 200 else server.url
+        assert get(f"{url}/table/c/0") != (200, bytes([9, 9, 9]))
+
+
 @pytest.mark.open_bug("SHR4")
 @pytest.mark.parametrize("name", ["height", "level"], ids=["renamed", "control"])
 def test_a_purge_reaches_an_earlier_form_on_the_owners_server(stand_ins, pool, name):

@@ -198,6 +198,29 @@ def test_a_store_of_libnetcdf_reads_as_it_was_written(pool, folder, options):
     assert_imported(pool, path, expected | {"padded": [b"a", b"a", b"z", b"z"]})
 
 
+@pytest.mark.parametrize("size", [0, 1, 8])
+def test_flt6_zarrs_own_shuffle_is_read_as_zarr_reads_it(pool, folder, size):
+    root = zarr.open_group(path := folder / "a.zarr", mode="w", zarr_format=2)
+    root.create_array("v", data=(values := np.arange(60.0)), filters=[numcodecs.Shuffle(size)])
+    assert_imported(pool, path, {"v": values})
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize("mode", ["nczarr", "zarr"])
+def test_flt6_libnetcdfs_shuffle_is_known_or_refused(pool, folder, mode, is_edited):
+    path, values = folder / "a.zarr", np.arange(60.0)
+    with netCDF4.Dataset(f"file://{path}#mode={mode},file", "w") as file:
+        file.createDimension("x", 60)
+        file.createVariable("v", "f8", "x", zlib=True)[:] = values
+    if is_edited:
+        zarr.open_array(path / "v").attrs["note"] = "checked"
+    if is_edited and mode == "zarr":
+        with pytest.raises(OSError, match="libnetcdf and Zarr read differently"):
+            import_dataset(pool, path, "d")
+    else:
+        assert_imported(pool, path, {"v": values})
+
+
 def test_rep8_text_that_looks_like_json_stays_text(pool, folder):
     texts = {"units": "1", "version": "1.50", "small": "1e-3", "done": "true", "name": "psu"}
     with nczarr(path := folder / "a.zarr") as file:

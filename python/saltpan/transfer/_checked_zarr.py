@@ -50,8 +50,28 @@ class CheckedStore(WrapperStore[Store]):
             if len(found) < byte_range.end - byte_range.start:
                 raise OSError(f"{key!r} is cut short")
         elif name in (".zarray", ".zattrs"):
-            return prototype.buffer.from_bytes(_nczarr.mended(name, found.to_bytes()))
+            text, is_shuffled = found.to_bytes(), True
+            if name == ".zarray" and _nczarr.is_doubtful(text):
+                is_shuffled = await self._is_of_libnetcdf(key, prototype)
+            return prototype.buffer.from_bytes(_nczarr.mended(name, text, is_shuffled=is_shuffled))
         return found
+
+    async def _is_of_libnetcdf(self, key: str, prototype: Any) -> bool:
+        """Who wrote the chunks of a `.zarray` that is Zarr's, as it is once an attribute is set."""
+
+        async def has(at: str, mark: bytes) -> bool:
+            found = await self._store.get(at, prototype)
+            return found is not None and mark in found.to_bytes().lower()
+
+        if await has(key.removesuffix(".zarray") + ".zattrs", b'"_nczarr_'):
+            return True
+        if await has(".zattrs", b",nczarr="):
+            raise OSError(
+                f"{key!r} has a shuffle of size 0, which libnetcdf and Zarr read differently, and "
+                "both have written to this store; set its `elementsize` to the size of the type if "
+                "libnetcdf wrote the values, and to 1 if Zarr did"
+            )
+        return False
 
 
 def checked(array: Any) -> Any:

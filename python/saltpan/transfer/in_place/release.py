@@ -15,18 +15,17 @@ from saltpan.pool import Pool
 def releasing(pool: Pool, name: str, *, leave_others: bool) -> Iterator[None]:
     """Raises, before the block and after it, if anything else needs the users' files of `name`.
 
-    The first look changes nothing, so a command that is repeated is refused again. The pool's own
+    The first look changes nothing, so a command that is repeated is refused again. It is made even
+    if `name` rests on no file by now, as after a run that failed at its second look. The pool's own
     stores are not looked for, since it keeps each for as long as anything needs it.
     """
-    arrays = () if leave_others else pool._tree(name, with_attrs=False).arrays
-    has_files = any(it.external_bytes > it.archived_bytes for it in arrays)
-    if has_files and (others := _others(pool, name)):
+    if not leave_others and (others := _others(pool, name)):
         raise ValueError(
             f"the files of {name!r} are also needed by {others}, so they could not go; nothing was "
             "changed. Delete those first, or give `--leave-others` and keep the files"
         )
     yield
-    if has_files and (others := _others(pool, name)):
+    if not leave_others and (others := _others(pool, name)):
         raise Unavailable(
             f"{name!r} no longer needs its files, but {others} took them up meanwhile; keep the "
             "files, or delete those"
