@@ -2,12 +2,16 @@
 
 import contextlib
 import time
+from pathlib import Path
 
 import pytest
 
+import saltpan
+from archives.sources import field
 from archives.test_archiving import saved
 from archives.test_damaged_stores import spoil_a_chunk
 from operations.test_schedules import wait_for_new_snapshots
+from saltpan.transfer import archive
 from standins import wait_until
 
 pytestmark = pytest.mark.waits
@@ -64,3 +68,35 @@ def test_it_outlasts_an_absence_of_its_holders(start_pool, public_dir, case):
             wait_until(lambda: stand_ins.counters("state").count("down") == len(others), "leases")
         time.sleep(4)  # The leader looks at its schedules every second.
     assert first in pool.list_snapshots()
+
+
+@pytest.mark.open_bug("VOT7")
+@pytest.mark.parametrize("case", ["after an unwritten one", "control"])
+def test_one_that_partly_reads_is_kept_if_no_other_has_its_values(start_pool, public_dir, case):
+    def take():
+        before = {*pool.list_snapshots()}
+        stand_ins.command("snapshot", "schedule", "x", "--keep", 2, "--every", "1d")
+        wait_until(lambda: {*pool.list_snapshots()} - before, "a snapshot")
+        return max(pool.list_snapshots())
+
+    def archived_chunks(seed):
+        array[:] = field(seed, array.shape)
+        store = Path(archive(pool, "x", to="files").url)
+        return sorted(it for it in store.glob("**/c/**/*") if it.is_file())
+
+    with preparing():
+        stand_ins = start_pool(3, "--archive", f"files=file://{public_dir}")
+        array = (pool := stand_ins.connect()).create("x", (6, 512, 1024), "f4")
+        if case != "control":
+            take()
+        old, partly_sound = archived_chunks(1), take()
+        for chunk in old[0], *archived_chunks(2):
+            chunk.unlink()
+        with pool.open_snapshot(partly_sound) as snapshot:
+            for it, row in (snapshot["x"], 0), (array, 0), (array, 2), (array, 4):
+                with pytest.raises(saltpan.RangeLost):
+                    it[row]
+        wait_until(lambda: stand_ins.status()["lost_bytes"] >= array.nbytes, "the loss to be known")
+        stand_ins.command("snapshot", "schedule", "x", "--keep", 2, "--every", "1s")
+        wait_for_new_snapshots(stand_ins, 4)
+    assert partly_sound in pool.list_snapshots()
