@@ -51,6 +51,14 @@ Each tester is a model that wrote none of the code. A find repeats on the real p
 | `d637c9ef` | Serving, exports, and programs across restarts | 12 | SVT | 1 | 1 | 2 | 0 | 4 | Not counted | 7 |
 | `d637c9ef` | Archives through forced recoveries | 14 | AVT | 2 | 1 | 0 | 0 | 6 | 4 | 3 |
 | `f6293204` | The last fixes, and the release check | 35 | FNL | 0 | 1 | 0 | 0 | 7 | 2 | 2 |
+| `69f5570e` | The core, by a recorded check | About 60 | RCR | 0 | 0 | 0 | 1 | 1 | 0 | Not counted |
+| `69f5570e` | Clients and connectors | About 60 | CNN | 1 | 1 | 0 | 2 | 0 | 0 | Not counted |
+| `69f5570e` | The operator's tools | About 60 | OTL | 1 | 6 | 3 | 0 | 4 | 0 | Not counted |
+| `96a4f172` | The fixes of the core and of memory, and a roll from 0.4 | 30 | BRK | 1 | 0 | 0 | 3 | 1 | 3 | Not counted |
+| `96a4f172` | The fixes of keys, unsaved steps and restarts | 28 | TRY | 1 | 9 | 0 | 0 | 6 | 11 | Not counted |
+| `74dfd99a` | The fixes of files, restores and keys | 25 | FLT | 3 | 5 | 0 | 1 | 3 | 7 | Not counted |
+| `74dfd99a` | The fixes of votes, holds and schedules | 28 | VOT | 4 | 0 | 0 | 0 | 3 | 2 | Not counted |
+| `74dfd99a` | The fixes of rights, and of jobs' files | 24 | PRV | 1 | 5 | 2 | 0 | 5 | 8 | Not counted |
 
 The first recorded check had seven seeds, 5 to 16 nodes, several users, 134 faults and 21,000 commits. It lost no confirmed commit, and showed only CHK4.
 It covered transactions, views, snapshots, recovery and quotas, and did not reach jobs, MPI, the connectors, imports, the mount or upgrades.
@@ -99,10 +107,22 @@ No tester has tried the fixes of the QRM, LNC and LBL finds, nor those of MNT4 t
 Those of REC26, REC28, KN6, KN10, KN12, TOL3, TOL4, ADM16, OPS3, OPS6, OPS9, COR3, REV5, STR4, DIR60, BAK7 and KN4 were only read.
 Nor has any tried those of RBK3, RBK9, APP11, KN21, CON60, COR20, FIL8, XR43, JOB50, RBK7, LOG3, LDR4, RST5 or REC32.
 
+At `69f5570e` a tester made six records, with about 195 faults and 16,889 commits, and checked about 55 of the 151 promises. None lost a byte or gave a wrong value.
+Nor did three rolls from 0.4 at `96a4f172`, under load and faults, or 32 commits beside a lost holder at `74dfd99a`. No tester has tried the fixes of BRK4, of TRY10 to TRY12 and TRY16, or of the FLT and PRV finds.
+
 ## Leads that nobody has followed
 
 Each was seen once, or comes from reading.
 
+- A test of restarts with netCDF and Zarr handles once died in `malloc_consolidate`, and a fuzzer of spilled memory once got SIGSEGV. Neither repeated.
+- A leader that is half broken stalled commits for 11 to 30 s.
+- With a leader of 0.4, `stage --keep` skips K110's check in silence. Each roll logs that "the handover is damaged".
+- A dataset that is restored before finalize refuses a stored key until then, and stores its rows again afterwards. Replacing a dataset's only variable forgets its keys.
+- On 64 MiB, four users' `vindex` starved each other at the heap's gate: 210 of 213 calls were refused.
+- An idle dataset on a named snapshot holds up `drain`, and a colleague's idle server makes unrelated purges incomplete.
+- An operator's restore of a user's snapshot of `/` rolls others back. A stranger can take the name of a schedule's next snapshot.
+- Pools that 0.4 converted keep K130b, which has no fixture and so no expected failure.
+- An attribute such as `compress="gzip"` makes an array count as a label in a restore. Plain HDF5 datasets that are shorter than their unlimited scale are padded with netCDF's fill value, unmasked.
 - A view's version was once gone after a reboot (`tests.record`, seed 7131), and a served one after outages of 7 s. [SRV6](bug-SRV6-versions-given-up-under-a-claim.md) has ways to that, now closed; neither run was kept, so they may have had another.
 - Two seeds of the simulation broke Progress at `cdbad39f`, and have not been read. In 20943346 a healthy node could not commit for 10.9 s. In 8943436 a begin found no leader for 8 s. `saltpan-sim SEED 1` replays each. Neither has an expected failure yet.
 - Once, after every disk had been put back from an image, `status` did not name two stores that the pool kept (FNL3). Their writers' incarnation was above the node's, so they probably count as still needed.

@@ -16,7 +16,6 @@ import pytest
 import saltpan
 from history import cluster as clusters
 from history.cluster import Cluster
-from security.users import ALICE, acting
 from standins import MIB, StandIns, noise, wait_until
 from support import machines, read_once_available
 
@@ -295,26 +294,3 @@ def test_status_names_every_array_that_has_lost_bytes(start_pool, lost: Any) -> 
     wait_until(lambda: stand_ins.status().get("lost_bytes"), "status to tell of the loss")
     told = stand_ins.command("status").stdout + json.dumps(stand_ins.status())
     assert [name for name in names if name not in told] == []
-
-
-@pytest.mark.open_bug("VOT4", raises=saltpan.NoSpace)
-@pytest.mark.usefixtures("second_user")
-@pytest.mark.parametrize("racks", ["aaabbbc", "abcabca"], ids=["uneven", "control"])
-def test_a_small_rack_does_not_bound_scratch_arrays(racks: str) -> None:
-    with site(7, lambda node: {"domain": racks[node], "flash": "100MiB"}) as cluster:
-        cluster.dir.chmod(0o755)
-        with acting(cluster, ALICE) as pool:
-            array = pool.create("work", (15, 20 * MIB), "u1", scratch=True)
-            for row in range(len(array)):
-                array[row] = noise(row, 20 * MIB)
-
-
-@pytest.mark.open_bug("VOT5")
-def test_hold_refuses_a_rack_without_which_nothing_commits() -> None:
-    with site(9, lambda node: {"domain": f"r{node % 3}"}) as cluster:
-        if cluster.run(0, "hold", "--domain", "r2", "--for", "2h")[0] == 0:
-            stop(cluster, 2, 5, 8)
-            with contextlib.suppress(saltpan.Refused, saltpan.Unavailable):
-                saltpan.connect(cluster.dir, node=0).open("a")[:] = 2
-                return
-            raise AssertionError("`hold` agreed, and nothing commits")

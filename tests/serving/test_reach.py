@@ -8,7 +8,7 @@ import pytest
 from saltpan import Error, PermissionDenied
 from saltpan.housekeeping import back_up, restore_backup, restore_snapshot
 from saltpan.transfer import export_dataset
-from security.users import ALICE, BOB, OCEAN, acting, write_step
+from security.users import ALICE, BOB, CAROL, OCEAN, acting, write_step
 from serving.servers import get, served
 
 
@@ -340,3 +340,16 @@ def test_a_variable_that_a_team_member_has_added_is_served(stand_ins):
         bob.create("run/his", 3, mode=0o660).chown(group=OCEAN)
     with served(stand_ins, "run") as server:
         assert "his" in root_of(server)[0]
+
+
+@pytest.mark.open_bug("PRV13")
+@pytest.mark.usefixtures("second_user")
+def test_a_former_member_cannot_get_the_teams_array_served(stand_ins, pool):
+    pool.create_group("open", mode=0o777)
+    pool.create("open/secret", 3, mode=0o640).chown(ALICE, OCEAN)
+    pool.create("hers/v", 3, mode=0o640).chown(CAROL, OCEAN)
+    pool.chown("hers", CAROL, OCEAN), pool.chmod("hers", 0o750)
+    with served(stand_ins, "hers") as server:
+        with acting(stand_ins, CAROL) as carol:
+            carol.move("open/secret", "hers/secret")
+        assert root_of(server)[0] == {"v"}
