@@ -20,7 +20,8 @@ The undo log is in the folder where the job starts, or in `$HOME` if that is rea
 undoes the files, and a rank that was only paused can change none afterwards. It also lists the
 outputs, with a digest of up to 64 KiB of each. A rank follows 4,096 outputs and 32 MiB of calls in
 a step, and 65,536 looks for files before a loop. A child gets the library back if it is started in
-a step with another environment, unless that has `SALTPAN_REPEATABLE=1`.
+a step with another environment, unless that has `SALTPAN_REPEATABLE=1`, or `system` or `execle`
+starts it.
 
 Libraries' own files are exempt, and so are never undone: those in system folders, the hidden
 folders of `$HOME`, `.git`, `.cache`, `.config`, Python's packages, MPI's session folders, and the
