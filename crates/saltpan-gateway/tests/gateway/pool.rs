@@ -139,7 +139,9 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
     let (node, address, metrics) = (NodeId(id), format!("node-{id}"), Metrics::default());
     let host = Host::real(Handle::current(), metrics.clone());
     let network = Arc::new(Plug { wires: wires.clone(), address: address.clone() });
-    let disk = |name| DirectDisk::open(&dir.join(name), metrics.clone()).expect("direct I/O");
+    let disk = |name, metrics| DirectDisk::open(&dir.join(name), metrics).expect("direct I/O");
+    // A voter reads its log back on a timer, which must not count as fetching.
+    let replica = || disk("replica", Metrics::default());
     fs::create_dir(&dir).expect("a directory");
 
     let seeds = vec!["node-0".into()];
@@ -151,15 +153,16 @@ async fn start_node(id: u32, dir: PathBuf, wires: &Arc<Wires>, flash_cache_bytes
         memory_bytes: 256 << 20,
     };
     if id == 0 {
-        saltpan_consensus::found(disk("replica"), &config).await.expect("a new pool");
+        saltpan_consensus::found(replica(), &config).await.expect("a new pool");
     }
-    let control = Control::start(host.clone(), network.clone(), disk("replica"), config).await;
+    let control = Control::start(host.clone(), network.clone(), replica(), config).await;
     let control = control.expect("a replica");
     if id == 0 {
         control.resume(Default::default()).await.expect("a new pool starts");
     }
     let store = StoreConfig::new(POOL, 1024 * MIB);
-    let store = ShardStore::open(host.clone(), disk("shards"), store).await.expect("a store");
+    let store =
+        ShardStore::open(host.clone(), disk("shards", metrics), store).await.expect("a store");
     // A busy machine makes disks slow by turns, and reads that go round them would spoil the counts.
     let config = saltpan_engine::Config {
         avoids_slow_nodes: false,
