@@ -73,7 +73,7 @@ class Timeline:
         answers = collections.defaultdict(list)
         for each in sorted(self.events["asked"], key=lambda each: each["t"]):
             answers[each["asked"]].append(each)
-        for number, op in self.ops.items():
+        for number, op in sorted(self.ops.items(), key=lambda it: "part_of" in it[1]):
             result, is_sent = (
                 op.get("result"),
                 "te" in op or op["kind"] not in ("txn", "batch", "assign"),
@@ -94,6 +94,13 @@ class Timeline:
                     )
                     self.expect(is_fine, [22], "outcome gave no answer", op, str(each))
                     continue
+                batch = self.ops.get(op.get("part_of"))
+                if fate == "no" and batch and batch["fate"] != "yes":
+                    # A part is refused with its batch, also if it was staged. That is final.
+                    op["outcome"] = "no"
+                    if op["fate"] == "yes":
+                        batch["fate"] = "no"
+                    continue
                 known = op.get("outcome") or op["fate"]
                 self.expect(
                     known in (fate, "maybe"),
@@ -112,6 +119,7 @@ class Timeline:
         for op in self.ops.values():
             if batch := self.ops.get(op.get("part_of")):
                 op["staged"], fates = op["fate"], {op["fate"], batch["fate"]}
+                fates.add(op.get("outcome"))
                 op["fate"] = "no" if "no" in fates else "maybe" if "maybe" in fates else "yes"
 
     def versions(self):
