@@ -239,3 +239,19 @@ def test_doctor_does_not_judge_a_drive_that_gives_errors_by_the_file_system_abov
         done = nodes.command("doctor", check=False)
         set_dir(nodes, 0, nodes.dir / "node-0")
         assert re.search(rf"FAIL.*direct I/O.*{drive}", done.stdout), done.stdout + done.stderr
+
+
+@pytest.mark.open_bug("VOT3", raises=saltpan.RangeLost, shows="often")
+def test_a_commit_does_not_count_a_holder_whose_drive_has_just_died():
+    with running(8) as nodes:
+        nodes.wait_for_health()
+        dead, *later = [it["id"] for it in nodes.status()["nodes"] if not it["voter"]]
+        pool, values = nodes.connect(nodes.leader()), noise(0, 24 * MIB)
+        array = pool.create("a", values.shape, "u1")
+        with contextlib.suppress(saltpan.Refused), pool.batch() as batch:
+            with pool.transaction(array.write(), batch=batch) as (view,):
+                view[:] = values
+            for slab in (nodes.dir / f"node-{dead}").glob("shards/*.slab"):
+                slab.write_bytes(b"")
+        nodes.kill(*later)
+        assert not array.written_bytes or np.array_equal(array[:], values)

@@ -248,6 +248,15 @@ def test_an_input_that_stays_open_is_read_on_from_its_place_or_refused(stand_ins
     """PRV4 is the last two."""
     status, words = reading(stand_ins, *READERS[how])
     assert "cannot be restarted" in words if status else Path("out").read_text() == "1234"
+    assert not status or how not in ("raw", "buffered", "text", "gzip"), words
+
+
+@K118
+def test_a_descriptor_that_only_one_step_has_read_is_not_read_again(stand_ins):
+    Path("in").write_text("12345")
+    body = "with open('out', 'ab') as out: out.write(os.read(f, 1))"
+    carry_on = stopped(stand_ins, stepping(body, DECLARED + "f = os.open('in', 0)", dies_in=1))
+    assert carry_on()[0] or Path("out").read_text() == "1234"
 
 
 @pytest.mark.parametrize("how", SEEKERS)

@@ -68,6 +68,12 @@ class Timeline:
                     return True
         return False
 
+    def may_be_refused(self, batch, t, answers):
+        """Whether its end or abort may have begun by then, or a question or a fault ended it."""
+        ending = min(batch.get("te", math.inf), batch.get("t1", 0) - 10)
+        is_harmed = any(each["t0"] <= t and batch["t0"] <= each["t1"] + 2 for each in self.episodes)
+        return batch["fate"] != "yes" and (ending <= t or is_harmed or bool(answers[batch["op"]]))
+
     def fates(self):
         """Whether each call took effect: yes, no or maybe; and by when that was settled."""
         answers = collections.defaultdict(list)
@@ -95,7 +101,7 @@ class Timeline:
                     self.expect(is_fine, [22], "outcome gave no answer", op, str(each))
                     continue
                 batch = self.ops.get(op.get("part_of"))
-                if fate == "no" and batch and batch["fate"] != "yes":
+                if fate == "no" and batch and self.may_be_refused(batch, each["t"], answers):
                     # A part is refused with its batch, also if it was staged. That is final.
                     op["outcome"] = "no"
                     if op["fate"] == "yes":
