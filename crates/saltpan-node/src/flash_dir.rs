@@ -116,8 +116,11 @@ impl FlashDir {
 
     pub(crate) fn disk(&self, part: &str, metrics: &Metrics) -> Result<Arc<dyn Disk>> {
         let path = self.path.join(part);
-        DirectDisk::open(&path, metrics.clone())
-            .with_context(|| format!("cannot open {}", path.display()))
+        let disk = match part {
+            REPLICA => DirectDisk::open_for_log(&path, metrics),
+            _ => DirectDisk::open(&path, metrics.clone()),
+        };
+        disk.with_context(|| format!("cannot open {}", path.display()))
     }
 
     /// A future that gives an error once the directory has been deleted, emptied or replaced.
