@@ -30,6 +30,7 @@ the tree can be run from commit `55469ab`, or if it is not there, from `e0b3aff`
 
 | Entry | The question |
 |---|---|
+| [what-the-fixes-of-0.5-cost](what-the-fixes-of-0.5-cost.md) | How much slower have the fixes since 0.4 made commits and steps? |
 | [live-holders](live-holders.md) | Which holders may a commit count, and what does it do about one that is silent? |
 | [format-10](format-10.md) | Which encoding lets stored types grow, what does a commit pay for it, and why is the old state machine kept? |
 | [logs-and-schedules](logs-and-schedules.md) | Who wrote an array, who pays for remembering that, and who takes a scheduled snapshot? |
